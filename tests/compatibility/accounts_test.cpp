@@ -3,8 +3,8 @@
 
 #include <fmt/format.h>
 
+#include "accounts/accounts.hpp"
 #include "base/codec.hpp"
-#include "folder/accounts.hpp"
 #include "folder/folder.hpp"
 #include "net/url.hpp"
 #include "operations/fixture.hpp"

@@ -1,6 +1,6 @@
 // Carries on with an archive that an earlier version wrote. See README.md.
-#include "folder/archive_state.hpp"
-#include "folder/archive_writer.hpp"
+#include "archive/state.hpp"
+#include "archive/writer.hpp"
 #include "net/url.hpp"
 #include "operations/fixture.hpp"
 

@@ -52,14 +52,14 @@ class Heartbeats : public testing::Test {
     for (const Time end = now + span; now < end; now += 5ms) {
       while (const auto frame = down.take(now)) {
         uplink.hear(client_clock());
-        uplink.take(decode<protocol::Receipt>(frame->bytes.bytes()), client_clock());
+        uplink.take(decode<protocol::LinkAck>(frame->bytes.bytes()), client_clock());
       }
       while (auto frame = alive ? uplink.next(client_clock()) : std::nullopt) up.add(*frame, now);
       while (const auto frame = up.take(now)) intake.add(*frame, now);
       while (const auto message = ready ? intake.next() : std::nullopt) {
         received.push_back(message->size());
       }
-      if (const auto receipt = intake.receipt(now, false)) down.add(*receipt, now);
+      if (const auto ack = intake.ack(now, false)) down.add(*ack, now);
       renewed = intake.take_heard().value_or(renewed);
       longest_silence = std::max(longest_silence, now - renewed);
     }
@@ -115,13 +115,13 @@ TEST_F(Heartbeats, T2ShowHeadwayOnlyForWhatHasYetToArrive) {
   send(100);
   send(12'000);
   run(1s);
-  EXPECT_FALSE(uplink.take_headway());
+  EXPECT_FALSE(uplink.take_link_progress());
   intake.note_arriving();
   run(100ms);
-  EXPECT_THAT(uplink.take_headway(),
-              testing::Optional(testing::Field(&Uplink::Headway::message, 2)));
+  EXPECT_THAT(uplink.take_link_progress(),
+              testing::Optional(testing::Field(&Uplink::LinkProgress::message, 2)));
   run(20s);
-  EXPECT_FALSE(uplink.take_headway());
+  EXPECT_FALSE(uplink.take_link_progress());
 }
 
 TEST_F(Heartbeats, AP3TellWhichMessagesHaveYetToLeave) {
@@ -143,7 +143,7 @@ TEST_F(Heartbeats, T2ShowNoHeadwayWhileTheServerIsNotReady) {
   run(1s);
   intake.note_arriving();
   run(20s);
-  EXPECT_FALSE(uplink.take_headway());
+  EXPECT_FALSE(uplink.take_link_progress());
 }
 
 TEST(Trickle, IsOnlyOfBytesThatKeepComingForOneFrame) {

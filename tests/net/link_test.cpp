@@ -53,7 +53,7 @@ class EchoServer {
           if (message->size() == 0) return;
           channel->queue(std::move(*message));
         }
-        if (auto receipt = intake->receipt(LeaseClock::now(), false)) channel->queue(*receipt);
+        if (auto ack = intake->ack(LeaseClock::now(), false)) channel->queue(*ack);
       }
     } catch (const Disconnected&) {
       return;

@@ -3,7 +3,7 @@
 
 #include <fmt/core.h>
 
-#include "folder/accounts.hpp"
+#include "accounts/accounts.hpp"
 #include "operations/fixture.hpp"
 
 namespace strake::test {

@@ -2,8 +2,8 @@
 #include <sys/stat.h>
 
 #include "api/connect/connect.hpp"
+#include "archive/state.hpp"
 #include "engine/work.hpp"
-#include "folder/archive_state.hpp"
 #include "operations/archive_fixture.hpp"
 
 namespace strake::test {

@@ -1,6 +1,6 @@
 // What a power cut or damage does to an archive whose newest records are forced only in its tail.
+#include "archive/writer.hpp"
 #include "backup/archive_reader.hpp"
-#include "folder/archive_writer.hpp"
 #include "operations/excerpts.hpp"
 #include "operations/fixture.hpp"
 

@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "archive/survey.hpp"
+#include "archive/writer.hpp"
 #include "backup/archive_reader.hpp"
-#include "folder/archive_survey.hpp"
-#include "folder/archive_writer.hpp"
 #include "operations/archive_fixture.hpp"
 #include "operations/excerpts.hpp"
 

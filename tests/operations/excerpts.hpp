@@ -1,7 +1,7 @@
 #pragma once
 #include <strake/text.hpp>
 
-#include "folder/archive.hpp"
+#include "archive/format.hpp"
 #include "model/limits.hpp"
 
 namespace strake::test {

@@ -1,4 +1,4 @@
-#include "folder/record_file.hpp"
+#include "files/record_file.hpp"
 
 #include <numeric>
 #include <random>

@@ -1,5 +1,5 @@
 // What a client keeps tracked or retained, and what it guesses. These steer costs, never answers.
-#include "engine/upkeep.hpp"
+#include "engine/cache_policy.hpp"
 #include "rules/traffic_stage.hpp"
 
 namespace strake::sim {
@@ -14,30 +14,30 @@ class CacheUpkeep : public testing::Test {
   static constexpr PageId page = 70;
 
   void use(unsigned times) {
-    for (unsigned i = 0; i < times; ++i) upkeep.on_use(page, copy, now, false);
+    for (unsigned i = 0; i < times; ++i) cache_policy.on_use(page, copy, now, false);
   }
 
   // As a session takes in a notice, a while after the last.
   void change(Serial serial, Duration later = 1s) {
     now += later;
     const protocol::Change notice{page, ++commit, ObjectSet(serial)};
-    upkeep.on_change(notice, copy, now);
+    cache_policy.on_change(notice, copy, now);
     cache.outdate(copy, notice.objects);
-    upkeep.untrack_idle(commit);
+    cache_policy.untrack_idle(commit);
   }
 
   [[nodiscard]] std::vector<protocol::PageRequest> take_requests() {
     protocol::Fetch fetch;
-    upkeep.add_requests(fetch, now);
+    cache_policy.add_requests(fetch, now);
     return fetch.upkeep;
   }
 
-  [[nodiscard]] Keep wish() { return upkeep.keep_for({page}, &copy, now); }
+  [[nodiscard]] Keep wish() { return cache_policy.keep_for({page}, &copy, now); }
 
   Time now = Time() + 1h;
   CommitNumber commit = 0;
   client::PageCache cache{limits::mib};
-  client::Upkeep upkeep{cache};
+  client::CachePolicy cache_policy{cache};
   client::PageCache::Copy& copy = *cache.merge(
       {.page = page, .standing = Standing::unretained, .covers = ObjectSet::all()}, {});
 };
@@ -64,8 +64,8 @@ TEST_F(CacheUpkeep, AsksLessAndLessOftenWhileItIsRefused) {
 TEST_F(CacheUpkeep, GivesUpAllThatItRetainsAfterManyCallbacks) {
   std::vector<int> released_after;
   for (int callbacks = 1; callbacks <= 16; ++callbacks) {
-    upkeep.on_callback();
-    if (upkeep.take_wish_to_release_all()) released_after.push_back(callbacks);
+    cache_policy.on_callback();
+    if (cache_policy.take_wish_to_release_all()) released_after.push_back(callbacks);
   }
   EXPECT_THAT(released_after, testing::ElementsAre(5, 12, 16));
   copy.standing = Standing::retained;
@@ -93,12 +93,12 @@ TEST_F(CacheUpkeep, GivesUpItsNeighboursAfterAnothersWorkButNotAfterCorrections)
   const auto write = [&](PageId pages) {
     ++commit;
     for (PageId written = page + 2; written < page + 2 + pages; ++written) {
-      upkeep.on_recall(written, now);
+      cache_policy.on_recall(written, now);
     }
     for (PageId written = page + 2; written < page + 2 + pages; ++written) {
-      upkeep.on_change({written, commit, ObjectSet(1)}, retained(written), now);
+      cache_policy.on_change({written, commit, ObjectSet(1)}, retained(written), now);
     }
-    upkeep.untrack_idle(commit);
+    cache_policy.untrack_idle(commit);
   };
   retained(page + 1);
   for (const PageId pages : {1U, 2U, 1U, 3U}) write(pages);
@@ -149,8 +149,8 @@ TEST_F(CacheUpkeep, LeavesABusyPageUntrackedForAWhileOnceTheyDoNot) {
 
 TEST_F(CacheUpkeep, DoesNotCountATransactionsSecondFetchAsASecondUse) {
   use(1);
-  EXPECT_EQ(upkeep.keep_for({page, ObjectSet(1)}, &copy, now, true), Keep::tracked);
-  EXPECT_EQ(upkeep.keep_for({page, ObjectSet(1)}, &copy, now, false), Keep::retained);
+  EXPECT_EQ(cache_policy.keep_for({page, ObjectSet(1)}, &copy, now, true), Keep::tracked);
+  EXPECT_EQ(cache_policy.keep_for({page, ObjectSet(1)}, &copy, now, false), Keep::retained);
 }
 
 TEST_F(CacheUpkeep, RetainsAPageThatACacheWithRoomTakesInByTwoFetchesUntilItHasSettled) {
@@ -159,35 +159,36 @@ TEST_F(CacheUpkeep, RetainsAPageThatACacheWithRoomTakesInByTwoFetchesUntilItHasS
   neighbours.add({1, 9});
   const auto second_fetch = [&, before = copy]() {
     client::PageCache::Copy same = before;
-    return upkeep.keep_for({page, neighbours, true}, &same, now, true);
+    return cache_policy.keep_for({page, neighbours, true}, &same, now, true);
   };
   EXPECT_EQ(second_fetch(), Keep::retained);
-  while (!upkeep.account().has_settled()) upkeep.account().on_transaction(true);
+  while (!cache_policy.account().has_settled()) cache_policy.account().on_transaction(true);
   EXPECT_EQ(second_fetch(), Keep::tracked);
 }
 
 TEST_F(CacheUpkeep, IsSlowerToRetainWhileCallbacksOutweighTheExchangesSaved) {
-  while (!upkeep.account().in_debt()) upkeep.account().on_callback();
+  while (!cache_policy.account().in_debt()) cache_policy.account().on_callback();
   use(2);
   EXPECT_EQ(wish(), Keep::tracked);
-  EXPECT_EQ(upkeep.keep_for({page + 1}, nullptr, now), Keep::tracked);
+  EXPECT_EQ(cache_policy.keep_for({page + 1}, nullptr, now), Keep::tracked);
   use(1);
   EXPECT_EQ(wish(), Keep::retained);
 }
 
 TEST_F(CacheUpkeep, RetainsACorrectedPageAgainAtOnceWhereRetainingPays) {
-  while (!upkeep.account().thrives()) upkeep.account().on_transaction(true);
+  while (!cache_policy.account().thrives()) cache_policy.account().on_transaction(true);
   for (Serial corrected = 0; corrected < 3; ++corrected) {
     copy.standing = Standing::retained;
     use(4);
     cache.recall(page);
-    upkeep.on_recall(page, now);
+    cache_policy.on_recall(page, now);
     change(corrected);
     const auto requests = take_requests();
     ASSERT_EQ(requests.size(), 1U);
     EXPECT_EQ(requests[0].keep, Keep::retained);
     EXPECT_TRUE(requests[0].objects.contains(corrected));
-    client::Upkeep::on_merge(*cache.merge({.page = page, .standing = Standing::retained}, {}), now);
+    client::CachePolicy::on_merge(*cache.merge({.page = page, .standing = Standing::retained}, {}),
+                                  now);
   }
 }
 
@@ -196,7 +197,7 @@ TEST_F(CacheUpkeep, RefreshesOnlyWhatItHadOfACommitThatItKnewLittleOf) {
   copy.known = ObjectSet(3);
   ObjectSet changed;
   changed.add({0, 19});
-  upkeep.on_change({page, ++commit, changed}, copy, now);
+  cache_policy.on_change({page, ++commit, changed}, copy, now);
   cache.outdate(copy, changed);
   EXPECT_EQ(take_requests().at(0).objects, ObjectSet(3));
 }
@@ -210,9 +211,9 @@ TEST_F(CacheUpkeep, StopsRefreshingWhatNobodyMissesUntilSomebodyDoes) {
   };
   while (refreshes_next()) ASSERT_LT(serial, 100U);
   EXPECT_TRUE(copy.tracked());
-  std::ignore = upkeep.keep_for({page, ObjectSet(serial + 100)}, &copy, now);
+  std::ignore = cache_policy.keep_for({page, ObjectSet(serial + 100)}, &copy, now);
   EXPECT_FALSE(refreshes_next());
-  std::ignore = upkeep.keep_for({page, ObjectSet(serial)}, &copy, now);
+  std::ignore = cache_policy.keep_for({page, ObjectSet(serial)}, &copy, now);
   EXPECT_TRUE(refreshes_next());
 }
 

@@ -46,7 +46,7 @@ struct BusyHost final : serving::Host {
   bool busy = false;
 };
 
-struct Replies final : serving::Outlet {
+struct Replies final : serving::Transport {
   void send(const protocol::ServerFrame& frame) override {
     if (const auto* message = std::get_if<protocol::ServerMessage>(&frame)) {
       for (const protocol::Answer& answer : message->answers) all.push_back(answer.reply);

@@ -29,7 +29,7 @@ class Uploads : public Stage {
       redo.put(id, Kind::plain, bytes_of(text));
       redo.put(ObjectId{fmt::underlying(id) + 1}, Kind::plain, bytes_of(text));
     }
-    ASSERT_EQ(cause_of(client.ask(protocol::Upload{key, redo.finish()}, {.begun = {{key}}})),
+    ASSERT_EQ(cause_of(client.ask(protocol::CommitPart{key, redo.finish()}, {.begun = {{key}}})),
               std::nullopt);
   }
   // In one attempt.
@@ -71,7 +71,7 @@ TEST_F(Uploads, AA1LeaveRoomForAnEditOfTwoParts) {
   RawClient editor(world, "editor");
   RedoBuilder redo;
   redo.put(p, Kind::plain, bytes_of(std::string(60'000, 'x')));
-  EXPECT_EQ(cause_of(editor.ask(protocol::Upload{1, redo.finish()}, {.begun = {{1}}})),
+  EXPECT_EQ(cause_of(editor.ask(protocol::CommitPart{1, redo.finish()}, {.begun = {{1}}})),
             std::nullopt);
   EXPECT_EQ(cause_of(editor.ask(protocol::Commit{1, 1})), std::nullopt);
 }
@@ -82,13 +82,13 @@ class UploadTurns : public Stage {
 
   // Two whole commits are more than the server takes at once.
   explicit UploadTurns(std::size_t room = limits::kib)
-      : Stage({.core = {.waiting_redo_bytes = 2 * size, .upload_room = room}, .store = {}}) {}
+      : Stage({.core = {.waiting_redo_bytes = 2 * size, .large_commit_room = room}, .store = {}}) {}
 
   // Begins a commit of `id` that never ends.
   static void park(RawClient& client, protocol::Key key, ObjectId id) {
     RedoBuilder redo;
     redo.put(id, Kind::plain, bytes_of(std::string(1500, 'x')));
-    client.send(protocol::Upload{key, redo.finish()}, {.begun = {{key}}});
+    client.send(protocol::CommitPart{key, redo.finish()}, {.begun = {{key}}});
   }
 };
 
@@ -187,7 +187,7 @@ class DefaultUploadTurns : public Stage {
   explicit DefaultUploadTurns(
       const core::Settings& whole = core::with_room_for_commits({}, 8192 * limits::mib))
       : Stage({.core = {.waiting_redo_bytes = whole.waiting_redo_bytes / 16,
-                        .upload_room = whole.upload_room / 16},
+                        .large_commit_room = whole.large_commit_room / 16},
                .store = {}}) {}
 };
 
@@ -216,7 +216,7 @@ TEST_F(RoomyUploadTurns, Y2AnEditOfTwoPartsIsNotHeld) {
     for (Serial i = 0; i < 5; ++i) {
       redo.put(ObjectId{fmt::underlying(p) + i}, Kind::plain, bytes_of(std::string(60'000, 'x')));
     }
-    stalled.send(protocol::Upload{key, redo.finish()}, {.begun = {{key}}});
+    stalled.send(protocol::CommitPart{key, redo.finish()}, {.begun = {{key}}});
   }
   Transaction edit = a.db.begin();
   create_chunks(edit, file, 400 * limits::kib);

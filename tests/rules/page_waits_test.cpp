@@ -39,7 +39,7 @@ class ColdPage : public Stage {
   // Has the page read for a commit, which goes no further.
   protocol::Key begin_patch() {
     const protocol::Key key = ++last_key;
-    EXPECT_EQ(cause_of(editor.ask(protocol::Upload{key, patch()}, {.begun = {{key}}})),
+    EXPECT_EQ(cause_of(editor.ask(protocol::CommitPart{key, patch()}, {.begun = {{key}}})),
               std::nullopt);
     pass(1s);
     return key;

@@ -1,4 +1,4 @@
-#include "core/notary.hpp"
+#include "core/history_signer.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 
@@ -80,7 +80,7 @@ TEST_F(S2, RedoForIdsThatWereNeverHandedOutIsRefused) {
 }
 
 TEST_F(S2, PartsThatShareAPageAreRefused) {
-  forger.ask(protocol::Upload{2, put(p, "1")}, {.begun = {{.key = 2}}});
+  forger.ask(protocol::CommitPart{2, put(p, "1")}, {.begun = {{.key = 2}}});
   EXPECT_EQ(cause_of(forger.ask(protocol::Commit{2, 1, put(p2, "1")})), Cause::misuse);
   EXPECT_EQ(truth(p), "0");
 }
@@ -318,12 +318,12 @@ TEST_F(S5, AnOldDiskThatHasReusedTheCommitNumbersStopsToo) {
   server.stop(Crash::kill);
   start_server();
   const CommitNumber seen = server.store().newest().commit();
-  const protocol::Witness witness = core::Notary("key", server.store()).attest(seen);
+  const protocol::Witness witness = core::HistorySigner("key", server.store()).attest(seen);
 
   Store other(*old_disk, StoreOptions::tiny(), 1);
   ASSERT_LT(other.newest().commit(), seen);
-  EXPECT_EQ(core::Notary("key", other).judge(witness, seen + 5),
-            core::Notary::Finding::server_behind);
+  EXPECT_EQ(core::HistorySigner("key", other).judge(witness, seen + 5),
+            core::HistorySigner::Finding::server_behind);
 }
 
 class S6 : public PatientStage {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <strake/strake.hpp>
 
-#include "folder/account_request.hpp"
+#include "accounts/account_request.hpp"
 #include "folder/folder.hpp"
 #include "net/url.hpp"
 #include "server/commands.hpp"

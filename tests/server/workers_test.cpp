@@ -18,12 +18,12 @@ using server::Reasons;
 namespace reason = server::reason;
 
 // Does `step` in each turn that was asked for.
-class Errand final : public server::Task {
+class PendingReply final : public server::Task {
  public:
-  using Step = std::function<void(Errand&, Reasons)>;
+  using Step = std::function<void(PendingReply&, Reasons)>;
   using Task::leave;
 
-  explicit Errand(Step step) : step_(std::move(step)) {}
+  explicit PendingReply(Step step) : step_(std::move(step)) {}
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }
 
  private:
@@ -40,13 +40,13 @@ class Turns : public testing::Test {
   void start(std::size_t threads) { workers.emplace(threads, alarm); }
 
   // It has no turn until it asks for one.
-  std::shared_ptr<Errand> add_unwatched(Errand::Step step) {
-    auto task = std::make_shared<Errand>(std::move(step));
+  std::shared_ptr<PendingReply> add_unwatched(PendingReply::Step step) {
+    auto task = std::make_shared<PendingReply>(std::move(step));
     workers->add(task);
     return task;
   }
 
-  std::shared_ptr<Errand> add(Errand::Step step) {
+  std::shared_ptr<PendingReply> add(PendingReply::Step step) {
     auto task = add_unwatched(std::move(step));
     task->watch(task->descriptor());
     return task;
@@ -60,7 +60,7 @@ class Turns : public testing::Test {
 
 TEST_F(Turns, NoneIsLeftWhileEveryWorkerSleeps) {
   start(3);
-  const auto task = add([this](Errand& /*task*/, Reasons /*reasons*/) {
+  const auto task = add([this](PendingReply& /*task*/, Reasons /*reasons*/) {
     ++turns;
     turns.notify_one();
   });
@@ -76,7 +76,7 @@ TEST_F(Turns, NoneIsLeftWhileEveryWorkerSleeps) {
 TEST_F(Turns, OfOneTaskNeverOverlap) {
   start(4);
   std::atomic<bool> inside = false;
-  const auto task = add([&](Errand& self, Reasons /*reasons*/) {
+  const auto task = add([&](PendingReply& self, Reasons /*reasons*/) {
     EXPECT_FALSE(inside.exchange(true));
     if (++turns < 5000) {
       self.continue_later();
@@ -93,17 +93,17 @@ TEST_F(Turns, PassToAnotherWorkerWhileOneIsHeldUp) {
   std::latch released(1);
   std::atomic<bool> held = false;
   start(2);
-  add([&](Errand& /*task*/, Reasons /*reasons*/) {
+  add([&](PendingReply& /*task*/, Reasons /*reasons*/) {
     held = true;
     released.wait();
   })->wake();
   ASSERT_TRUE(eventually([&] { return held.load(); }));
   // Both workers are home to some of these, and half are woken while the rest have news.
-  std::vector<std::shared_ptr<Errand>> others;
+  std::vector<std::shared_ptr<PendingReply>> others;
   std::array<std::atomic<bool>, 8> served{};
   others.reserve(served.size());
   for (auto& flag : served) {
-    others.push_back(add([&flag](Errand& /*task*/, Reasons /*reasons*/) { flag = true; }));
+    others.push_back(add([&flag](PendingReply& /*task*/, Reasons /*reasons*/) { flag = true; }));
   }
   for (std::size_t i = 0; i < others.size(); ++i) {
     i < others.size() / 2 ? others[i]->wake() : void(eventfd_write(others[i]->descriptor(), 1));
@@ -117,7 +117,7 @@ TEST_F(Turns, InFrontGoBeforeThoseBehind) {
   const Time began = LeaseClock::now();
   start(1);
   const auto note = [this](char letter) {
-    return [this, letter](Errand& /*task*/, Reasons /*reasons*/) {
+    return [this, letter](PendingReply& /*task*/, Reasons /*reasons*/) {
       order += letter;
       ++turns;
     };
@@ -126,7 +126,7 @@ TEST_F(Turns, InFrontGoBeforeThoseBehind) {
   const auto scan = add(note('s'));
   const auto commit = add(note('c'));
   const auto fetch = add(note('f'));
-  add([&](Errand& self, Reasons reasons) {
+  add([&](PendingReply& self, Reasons reasons) {
     // New tasks have a turn in front. Let those pass, and use up what they earn the tasks behind.
     if ((reasons & reason::spare) == 0) return self.continue_later();
     std::this_thread::sleep_for(LeaseClock::now() - began);
@@ -141,16 +141,16 @@ TEST_F(Turns, InFrontGoBeforeThoseBehind) {
 
 TEST_F(Turns, OfWorkThatHasBegunAlternateWithTheBacklog) {
   start(1);
-  std::vector<std::shared_ptr<Errand>> tasks;
+  std::vector<std::shared_ptr<PendingReply>> tasks;
   for (const char letter : std::string("ffffbb")) {
-    tasks.push_back(add([this, letter](Errand& /*task*/, Reasons /*reasons*/) {
+    tasks.push_back(add([this, letter](PendingReply& /*task*/, Reasons /*reasons*/) {
       order += letter;
       ++turns;
     }));
   }
-  add([tasks](Errand& /*task*/, Reasons /*reasons*/) {
+  add([tasks](PendingReply& /*task*/, Reasons /*reasons*/) {
     for (std::size_t i = 0; i < tasks.size(); ++i)
-      tasks[i]->continue_later(i < 4 ? Errand::Work::fresh : Errand::Work::begun);
+      tasks[i]->continue_later(i < 4 ? PendingReply::Work::fresh : PendingReply::Work::begun);
   })->wake();
   ASSERT_TRUE(eventually([&] { return turns == 6; }));
   EXPECT_THAT(order, testing::AnyOf("bfbfff", "fbfbff"));
@@ -160,21 +160,21 @@ TEST_F(Turns, OfTheBacklogGoToAnyWorker) {
   std::latch released(1);
   std::atomic<int> held = 0;
   start(3);
-  std::vector<std::shared_ptr<Errand>> fresh(6);  // With every pair of a home and a deputy.
+  std::vector<std::shared_ptr<PendingReply>> fresh(6);  // With every pair of a home and a deputy.
   for (auto& task : fresh) {
-    task = add_unwatched([this](Errand& /*task*/, Reasons reasons) {
+    task = add_unwatched([this](PendingReply& /*task*/, Reasons reasons) {
       if ((reasons & reason::spare) != 0) ++turns;
     });
   }
   for (int i = 0; i < 2; ++i) {
-    add_unwatched([&](Errand& /*task*/, Reasons reasons) {
+    add_unwatched([&](PendingReply& /*task*/, Reasons reasons) {
       if ((reasons & reason::spare) == 0) return;
       ++held;
       released.wait();
-    })->continue_later(Errand::Work::fresh);
+    })->continue_later(PendingReply::Work::fresh);
   }
   EXPECT_TRUE(eventually([&] { return held == 2; }));
-  for (const auto& task : fresh) task->continue_later(Errand::Work::fresh);
+  for (const auto& task : fresh) task->continue_later(PendingReply::Work::fresh);
   EXPECT_TRUE(eventually([&] { return turns == 6; }));
   released.count_down();
   workers.reset();
@@ -182,8 +182,8 @@ TEST_F(Turns, OfTheBacklogGoToAnyWorker) {
 
 TEST_F(Turns, BehindGoOnThoughThereIsAlwaysNews) {
   start(1);
-  add([](Errand& self, Reasons /*reasons*/) { eventfd_write(self.descriptor(), 1); })->wake();
-  add([this](Errand& self, Reasons /*reasons*/) {
+  add([](PendingReply& self, Reasons /*reasons*/) { eventfd_write(self.descriptor(), 1); })->wake();
+  add([this](PendingReply& self, Reasons /*reasons*/) {
     if (++turns < 100) self.continue_later();
   })->continue_later();
   EXPECT_TRUE(eventually([&] { return turns == 100; }));
@@ -191,8 +191,8 @@ TEST_F(Turns, BehindGoOnThoughThereIsAlwaysNews) {
 
 TEST_F(Turns, BehindDoNotKeepNewsOut) {
   start(1);
-  add([](Errand& self, Reasons /*reasons*/) { self.continue_later(); })->continue_later();
-  add([this](Errand& self, Reasons /*reasons*/) {
+  add([](PendingReply& self, Reasons /*reasons*/) { self.continue_later(); })->continue_later();
+  add([this](PendingReply& self, Reasons /*reasons*/) {
     if (++turns < 100) eventfd_write(self.descriptor(), 1);
   })->wake();
   EXPECT_TRUE(eventually([&] { return turns == 100; }));
@@ -200,9 +200,9 @@ TEST_F(Turns, BehindDoNotKeepNewsOut) {
 
 TEST_F(Turns, EndWhenTheTaskLeaves) {
   start(1);
-  std::weak_ptr<Errand> left;
+  std::weak_ptr<PendingReply> left;
   {
-    const auto task = add([this](Errand& self, Reasons /*reasons*/) {
+    const auto task = add([this](PendingReply& self, Reasons /*reasons*/) {
       ++turns;
       self.wake();
       self.continue_later();
@@ -217,8 +217,8 @@ TEST_F(Turns, EndWhenTheTaskLeaves) {
 
 TEST_F(Turns, GoOnAfterOneHasSoundedTheAlarm) {
   start(1);
-  add([](Errand& /*task*/, Reasons /*reasons*/) { throw std::bad_alloc(); })->wake();
-  add([this](Errand& /*task*/, Reasons /*reasons*/) { ++turns; })->wake();
+  add([](PendingReply& /*task*/, Reasons /*reasons*/) { throw std::bad_alloc(); })->wake();
+  add([this](PendingReply& /*task*/, Reasons /*reasons*/) { ++turns; })->wake();
   EXPECT_TRUE(eventually([&] { return turns == 1 && alarm.sounded(); }));
 }
 

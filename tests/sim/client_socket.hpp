@@ -8,7 +8,7 @@ namespace strake::sim {
 
 // The server's end of one connection. As in a real server, one thread at a time reads it, and any
 // may send.
-class ClientSocket final : public serving::Outlet,
+class ClientSocket final : public serving::Transport,
                            public std::enable_shared_from_this<ClientSocket> {
  public:
   // What it needs of its process.

@@ -1,4 +1,4 @@
-#include "store/brake.hpp"
+#include "store/write_throttle.hpp"
 
 #include <gtest/gtest.h>
 
@@ -20,15 +20,15 @@ class Braking : public testing::Test {
     int admitted = 0;
     for (const Time end = now + 1s; now < end; now += 1ms) {
       backlog -= std::min(backlog, folded_per_second / 1000);
-      for (int i = 0; i < 4 && brake.allows(backlog, limit, now); ++i, ++admitted) {
-        brake.charge(commit_bytes);
+      for (int i = 0; i < 4 && write_throttle.allows(backlog, limit, now); ++i, ++admitted) {
+        write_throttle.charge(commit_bytes);
         backlog += commit_bytes;
       }
     }
     return admitted;
   }
 
-  storage::Brake brake{StoreOptions().braking_time};
+  storage::WriteThrottle write_throttle{StoreOptions().braking_time};
   std::uint64_t backlog = limit / 100 * 55;
   Time now{1h};
 };

@@ -24,20 +24,20 @@ TEST(StoreReadTurns, AL1ASmallPatchPassesAWideOnesReads) {
   rig.idle();
   rig.reopen();
   const Redo wide = patch_of(2000, 300);
-  Vouchers for_wide;
-  ASSERT_EQ(rig.store->vouch_for(wide, for_wide), Admission::page_awaited);
+  PageChecks for_wide;
+  ASSERT_EQ(rig.store->check_readable(wide, for_wide), Admission::page_awaited);
 
   for (const PageId page : {2300, 2299}) {  // The second is the wide one's too.
     const Redo small = patch_of(page, 1);
-    Vouchers for_small;
-    ASSERT_EQ(rig.store->vouch_for(small, for_small), Admission::page_awaited);
+    PageChecks for_small;
+    ASSERT_EQ(rig.store->check_readable(small, for_small), Admission::page_awaited);
     EXPECT_TRUE(rig.store->read_for_commits());
-    EXPECT_EQ(rig.store->vouch_for(small, for_small), Admission::granted);
+    EXPECT_EQ(rig.store->check_readable(small, for_small), Admission::granted);
   }
-  EXPECT_EQ(rig.store->vouch_for(wide, for_wide), Admission::page_awaited);
+  EXPECT_EQ(rig.store->check_readable(wide, for_wide), Admission::page_awaited);
   while (rig.store->read_for_commits()) {
   }
-  EXPECT_EQ(rig.store->vouch_for(wide, for_wide), Admission::granted);
+  EXPECT_EQ(rig.store->check_readable(wide, for_wide), Admission::granted);
 }
 
 TEST(StoreReadTurns, AL1AWideCommitsSlowReadsKeepFourThreads) {

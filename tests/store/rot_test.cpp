@@ -204,10 +204,10 @@ TEST_F(StoreBadImage, BB2NoOutageOfTheWholeDiskMakesAPagePassForDamaged) {
     }
 
     begin_outage();
-    Vouchers vouchers;
-    ASSERT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
+    PageChecks page_checks;
+    ASSERT_EQ(rig.store->check_readable(patch, page_checks), Admission::page_awaited);
     rig.store->read_for_commits();
-    EXPECT_NE(rig.store->vouch_for(patch, vouchers), Admission::page_damaged) << length;
+    EXPECT_NE(rig.store->check_readable(patch, page_checks), Admission::page_damaged) << length;
     rig.disk.before = nullptr;
   }
 }
@@ -275,10 +275,10 @@ TEST_F(StoreOutage, BH4NorIsAPatchRefusedForIt) {
   const Redo patch = redo.finish();
   store_a_remnant();
   with_each_outage([&](bool /*brief*/) {
-    Vouchers vouchers;
-    ASSERT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
+    PageChecks page_checks;
+    ASSERT_EQ(rig.store->check_readable(patch, page_checks), Admission::page_awaited);
     rig.store->read_for_commits();
-    EXPECT_NE(rig.store->vouch_for(patch, vouchers), Admission::page_damaged);
+    EXPECT_NE(rig.store->check_readable(patch, page_checks), Admission::page_damaged);
   });
 }
 
@@ -288,12 +288,12 @@ TEST_F(StoreOutage, BH4NorIsOneWhosePageWasListedSinceItWasRead) {
   const Redo patch = redo.finish();
   store_a_remnant();
   rig.disk.before = nullptr;
-  Vouchers vouchers;
-  vouchers.of_pages[page] = std::make_shared<PageReport>();
-  vouchers.of_pages[page]->finding = Finding::whole;
-  ASSERT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
+  PageChecks page_checks;
+  page_checks.of_pages[page] = std::make_shared<PageReport>();
+  page_checks.of_pages[page]->finding = Finding::whole;
+  ASSERT_EQ(rig.store->check_readable(patch, page_checks), Admission::page_awaited);
   rig.store->read_for_commits();
-  EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::granted);
+  EXPECT_EQ(rig.store->check_readable(patch, page_checks), Admission::granted);
 }
 
 TEST_F(StoreOutage, FoldingReportsNoSoundPageAsDamaged) {
@@ -374,16 +374,16 @@ TEST_F(StoreBadImage, W5APatchIsNotVouchedFor) {
   RedoBuilder redo;
   redo.patch(second, 0, std::as_bytes(std::span(doomed)).first(2));
   const Redo patch = redo.finish();
-  Vouchers vouchers;
-  EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
+  PageChecks page_checks;
+  EXPECT_EQ(rig.store->check_readable(patch, page_checks), Admission::page_awaited);
   rig.store->maintain();
-  EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_damaged);
+  EXPECT_EQ(rig.store->check_readable(patch, page_checks), Admission::page_damaged);
 
   set_bad(false);
-  vouchers = {};
-  EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::page_awaited);
+  page_checks = {};
+  EXPECT_EQ(rig.store->check_readable(patch, page_checks), Admission::page_awaited);
   rig.store->maintain();
-  EXPECT_EQ(rig.store->vouch_for(patch, vouchers), Admission::granted);
+  EXPECT_EQ(rig.store->check_readable(patch, page_checks), Admission::granted);
 }
 
 TEST_F(StoreBadImage, E23NothingIsLostIfTheErrorPasses) {

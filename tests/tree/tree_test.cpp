@@ -8,7 +8,7 @@
 #include "link/dial.hpp"
 #include "model/limits.hpp"
 #include "support/database_test.hpp"
-#include "tree/janitor.hpp"
+#include "tree/rebalancer.hpp"
 #include "tree/reshape.hpp"
 
 namespace strake::test {
@@ -28,16 +28,16 @@ class Trees : public DatabaseTest {
   };
 
   Trees() {
-    db = connect_with_janitor();
-    other = connect_with_janitor();
+    db = connect_with_rebalancer();
+    other = connect_with_rebalancer();
   }
 
-  Database connect_with_janitor() {
+  Database connect_with_rebalancer() {
     return Database(clients.emplace_back(api::connect(server.url(), {})));
   }
 
   void await_upkeep() const {
-    for (const auto& client : clients) tree::Janitor::of(client)->await_rest();
+    for (const auto& client : clients) tree::Rebalancer::of(client)->await_rest();
   }
 
   // Once upkeep is over. Checks the tree's rules as it goes.
@@ -288,7 +288,7 @@ TEST_F(Trees, TakeAscendingKeysFromManyClientsWithoutAborts) {
   std::atomic<std::size_t> next = 0;
   std::atomic<int> runs = 0;
   std::vector<Database> connections;
-  while (connections.size() < inserters) connections.push_back(connect_with_janitor());
+  while (connections.size() < inserters) connections.push_back(connect_with_rebalancer());
   in_parallel(inserters, [&](int inserter) {
     for (int i = 0; i < each; ++i) {
       const std::string key = numbered(next++);
@@ -320,7 +320,7 @@ TEST_F(Trees, LetAConnectionCloseWhileItsJanitorWaitsForAFrozenServer) {
   std::promise<void> frozen;
   std::optional<Database> closing(
       std::in_place,
-      tree::Janitor::employ(new_client(std::chrono::hours(1)), [&](std::function<void()> work) {
+      tree::Rebalancer::employ(new_client(std::chrono::hours(1)), [&](std::function<void()> work) {
         return std::jthread([given = frozen.get_future(), work = std::move(work)] {
           given.wait();
           work();
@@ -339,7 +339,7 @@ TEST_F(Trees, LetAConnectionCloseWhileItsJanitorWaitsForAFrozenServer) {
 
 TEST_F(Trees, KeepLeavesBoundedWhileTheJanitorGetsNoTurn) {
   std::promise<void> turn;
-  db = Database(tree::Janitor::employ(new_client(), [&](std::function<void()> work) {
+  db = Database(tree::Rebalancer::employ(new_client(), [&](std::function<void()> work) {
     return std::jthread([given = turn.get_future(), work = std::move(work)] {
       given.wait();
       work();
@@ -357,7 +357,7 @@ TEST_F(Trees, KeepLeavesBoundedWhileTheJanitorGetsNoTurn) {
 }
 
 TEST_F(Trees, SplitInTheCommitIfTheJanitorCanHaveNoThread) {
-  db = Database(tree::Janitor::employ(new_client(), [](const auto&) -> std::jthread {
+  db = Database(tree::Rebalancer::employ(new_client(), [](const auto&) -> std::jthread {
     throw std::system_error(std::make_error_code(std::errc::resource_unavailable_try_again));
   }));
   for (std::size_t first = 0; first < 3000; first += 100) bind_numbers(first, 100);
@@ -375,7 +375,7 @@ TEST_F(Trees, SplitAtNoCostInRoundTripsToWhoeverFilledThem) {
     std::ranges::transform(keys, bindings.begin(), [](const std::string& key) {
       return Binding<ObjectId>{key, ObjectId{1}};
     });
-    Database cold = connect_with_janitor();
+    Database cold = connect_with_rebalancer();
     cold.update([&](Transaction& tx) { tx.bind_many(index, bindings); });
     await_upkeep();
     EXPECT_LE(cold.counters().round_trips, 4);

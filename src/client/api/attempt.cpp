@@ -5,7 +5,7 @@
 #include <strake/errors.hpp>
 
 #include "api/staging.hpp"
-#include "tree/janitor.hpp"
+#include "tree/rebalancer.hpp"
 
 namespace strake::api {
 
@@ -102,7 +102,7 @@ CommitNumber Attempt::commit() {
 CommitNumber Attempt::commit(client::CommitStart& start) {
   Open& state = open();
   const std::shared_ptr<client::Client> client = state.client;
-  std::vector<tree::Chore> chores;
+  std::vector<tree::RebalanceTask> tasks;
   CommitNumber number = 0;
   try {
     const auto began = start.take();
@@ -111,7 +111,7 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
     if (!managed_) state.work.participant().enclose(false);
     state.editor.place(state.work);
     if (!state.published.empty()) unlist_published(state);
-    chores = state.editor.chores();
+    tasks = state.editor.tasks();
     number = state.work.commit(began);
   } catch (const OutcomeUnknown&) {
     may_have_committed_ = true;
@@ -123,7 +123,7 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
   }
   may_have_committed_ = true;
   end();
-  tree::delegate(client, std::move(chores));
+  tree::delegate(client, std::move(tasks));
   return number;
 }
 
@@ -132,10 +132,9 @@ void Attempt::end() noexcept {
   lost_write_ = open_->work.lost_write();
   if (managed_) reservation_ = open_->work.next_reservation();
   timed_out_ = open_->work.timed_out();
-  if (const auto chores = open_->editor.chores_if_aborted();
-      !chores.empty() && !may_have_committed_) {
-    if (tree::Janitor* janitor = tree::Janitor::of(open_->client))
-      std::ignore = janitor->take(chores);
+  if (const auto tasks = open_->editor.tasks_if_aborted(); !tasks.empty() && !may_have_committed_) {
+    if (tree::Rebalancer* rebalancer = tree::Rebalancer::of(open_->client))
+      std::ignore = rebalancer->take(tasks);
   }
   open_.reset();
 }

@@ -5,7 +5,7 @@
 namespace strake::api {
 
 // Bytes that are kept in chunks, each alone on a page of chunk_file, and the stub that stands for
-// them. docs/objects.md has the format.
+// them. docs/internals/objects.md has the format.
 //
 // 1. Every chunk but the last is full, so an offset tells which one to read.
 // 2. Whoever changes a chunk changes the stub too, so a lock or claim on the stub covers them all.

@@ -6,6 +6,7 @@
 #include <strake/counters.hpp>
 
 #include "engine/claimed_objects.hpp"
+#include "engine/failure_detector.hpp"
 #include "engine/feeds.hpp"
 #include "engine/fork_guard.hpp"
 #include "engine/id_pool.hpp"
@@ -14,7 +15,6 @@
 #include "engine/pace.hpp"
 #include "engine/search.hpp"
 #include "engine/session.hpp"
-#include "engine/suspicion.hpp"
 
 namespace strake::client {
 
@@ -31,7 +31,8 @@ struct Settings {
 };
 
 // One connection and one page cache, shared by threads. It reconnects by itself. Calls block for
-// at most the timeout each time they wait, but for the link's Headway, and throw the public errors.
+// at most the timeout each time they wait, but for the link's LinkProgress, and throw the public
+// errors.
 //
 // Both ends number messages by counting them. So if one cannot be sent or taken in whole, as when
 // memory runs out, the connection is broken: nothing more passes over it, and the session ends.
@@ -109,7 +110,7 @@ class Client final : private Link::Listener {
     HashSet<std::uint64_t> unused;  // Sequences from new_transaction_id() that are free to commit.
     HashSet<protocol::Key> claims;
     Feeds feeds;
-    Suspicion suspicion{next_sequence};
+    FailureDetector suspicion{next_sequence};
   };
 
   void on_connected(Link::Attempt attempt) override;
@@ -171,8 +172,8 @@ class Client final : private Link::Listener {
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, Footprint* asker = nullptr);
   // If it throws, the request may or may not arrive.
   void ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker);
-  // Every wait for a reply. Says whether it has come. It puts off `deadline` as Headway says, and
-  // ends at `latest` all the same.
+  // Every wait for a reply. Says whether it has come. It puts off `deadline` as LinkProgress says,
+  // and ends at `latest` all the same.
   [[nodiscard]] bool await(Lock& lock, const Call& call, Time& deadline, Time latest = never);
   [[nodiscard]] bool await(Lock& lock, const Call& call, Patience& patience);
   [[nodiscard]] bool await(Lock& lock, const Call& call);

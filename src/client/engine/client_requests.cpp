@@ -86,7 +86,7 @@ bool Client::await(Lock& lock, const Call& call, Time& deadline, Time latest) {
   const Time began = now();
   for (const Time due = deadline;; wait(lock, std::min(deadline, latest))) {
     drop_if_broken();
-    deadline = call.headway.put_off(due, began);
+    deadline = call.link_progress.put_off(due, began);
     if (call.done() || over(deadline)) break;
     if (now() >= latest) return false;
   }

@@ -145,7 +145,7 @@ void Reader::note_use(PageId page, PageCache::Copy& copy, bool first) {
 void Reader::note_fetched_use(const protocol::PageRequest& request, bool late) {
   PageCache::Copy* copy = client_.cache_.find(request.page);
   if (copy == nullptr) return;
-  Upkeep::on_fetched(request, *copy);
+  CachePolicy::on_fetched(request, *copy);
   copy->used.add(request.objects);
   if (!footprint_.has_used(request.page))
     upkeep().on_use(request.page, *copy, footprint_.began, late);

@@ -115,9 +115,9 @@ class Reader {
   void note_use(PageId page, PageCache::Copy& copy, bool first);
   // Call before the transaction takes a page that it had to fetch.
   void note_fetched_use(const protocol::PageRequest& request, bool late);
-  // The program asks for these objects, as in Upkeep::on_want().
+  // The program asks for these objects, as in CachePolicy::on_want().
   bool note_want(std::span<const ObjectId> run, bool alone = true);
-  [[nodiscard]] Upkeep& upkeep() { return client_.current_->session.upkeep(); }
+  [[nodiscard]] CachePolicy& upkeep() { return client_.current_->session.upkeep(); }
   // Call when the cache has served a read or a prefetch.
   void credit_guess();
   // Replaces a part, but keeps what the new one lacks of `kept`, and the bytes that were lent.

@@ -87,7 +87,7 @@ void Session::detach(Footprint& footprint, bool ended) {
   cache_.note_uses(footprint);
   const std::size_t pages = footprint.seen.size() + footprint.holds.size();
   usual_pages_ = std::min(std::max(pages, usual_pages_ * 7 / 8), most_usual_pages);
-  upkeep_.account().on_transaction(pages > 0 && !footprint.fetched);
+  cache_policy_.account().on_transaction(pages > 0 && !footprint.fetched);
   if (!footprint.holds.empty()) optimism_.on_end(footprint);
   if (footprint.known && ended) announce_end(footprint.key);
 }
@@ -101,7 +101,7 @@ std::vector<Footprint*> Session::updates_run_by(const void* thread) const {
 
 void Session::note_sending(MessageNumber message, Time when) {
   for (const auto& [number, call] : calls_) {
-    if (number >= message) call->headway.note_moved(when);
+    if (number >= message) call->link_progress.note_moved(when);
   }
 }
 
@@ -112,18 +112,18 @@ void Session::note_waiting(MessageNumber message, Time when) {
 }
 
 void Session::note_receiving(Time when) {
-  for (const auto& [number, call] : calls_) call->headway.note_receiving(when);
+  for (const auto& [number, call] : calls_) call->link_progress.note_receiving(when);
 }
 
 void Session::note_held_back(MessageNumber first) {
   for (const auto& [number, call] : calls_) {
-    if (number >= first) call->headway.note_held_back();
+    if (number >= first) call->link_progress.note_held_back();
   }
 }
 
 void Session::note_reply(const Call& answered, MessageNumber seen) {
   note_sending(seen + 1, answered.answered);  // Those had not reached the server when it was sent.
-  for (const auto& [number, call] : calls_) call->headway.note_passed(answered.sent);
+  for (const auto& [number, call] : calls_) call->link_progress.note_passed(answered.sent);
 }
 
 Calls Session::commits_under_way() const {
@@ -172,7 +172,7 @@ PageCache::Copy* Session::tracked_for(const Footprint& update, PageId page) {
 
 bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects& wanted, Time now) {
   const bool has_had_one = reader.locking ? is_fresh_for(reader, now) : reader.snapshot.has_value();
-  if (has_had_one || !upkeep_.is_dependable(wanted.page)) return false;
+  if (has_had_one || !cache_policy_.is_dependable(wanted.page)) return false;
   const PageCache::Copy* copy =
       reader.locking ? tracked_for(reader, wanted.page) : cache_.find(wanted.page);
   return copy != nullptr && copy->tracked() && copy->known.contains(wanted.objects) &&
@@ -194,7 +194,7 @@ std::optional<std::vector<PageRequest>> Session::unlocked(Footprint& update,
     if (std::exchange(update.holds[request.page].fetched_unlocked, true)) continue;
     probe<"far update fetched with no lock">();
     update.optimistic = true;
-    Upkeep::keep_tracking(*copy);
+    CachePolicy::keep_tracking(*copy);
     request = {request.page};
   }
   return requests;
@@ -250,7 +250,7 @@ ClientMessage Session::tell(Request request, Time now) {
 std::optional<ClientMessage> Session::tick(Time now) {
   // An update that queues for a lock will need its cache as soon as its turn comes, unless it has
   // given up retaining. Then pings would only load a busy server, and bring notices with no redo.
-  used_lease_ |= !calls_.empty() && !upkeep_.account().in_debt() &&
+  used_lease_ |= !calls_.empty() && !cache_policy_.account().in_debt() &&
                  now - asked_ > read_lease_ / 2 && std::ranges::any_of(open_, &Footprint::locking);
   if (now > next_ping()) return ask(Ping{}, std::make_shared<Call>(), nullptr, now);
   const bool news = std::ranges::any_of(open_, [&](const Footprint* footprint) {
@@ -277,7 +277,7 @@ ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
     if (footprint == asker || footprint->has_news()) disclose(*footprint, message.disclosure, now);
   }
   message.disclosure.ended = std::exchange(ended_, {});
-  message.disclosure.retains_nothing = upkeep_.take_wish_to_release_all();
+  message.disclosure.retains_nothing = cache_policy_.take_wish_to_release_all();
   if (message.disclosure.retains_nothing) cache_.release_all(sent_);
   message.disclosure.evicted = cache_.take_evicted(sent_);
   // It does no harm if the server thinks that the rest are still cached.
@@ -320,18 +320,19 @@ void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
   call.owed = fetch.pages;
   call.aimed = fetch.aims_at_leaf();
   if (call.aimed) {
-    fetch.with_redo = upkeep_.wants_redo_in();
+    fetch.with_redo = cache_policy_.wants_redo_in();
     return;
   }
   if (!fetch.bulk) {
     for (PageRequest& request : fetch.pages) {
-      request.keep =
-          upkeep_.keep_for(request, cache_.find(request.page), now, reader.has_used(request.page));
+      request.keep = cache_policy_.keep_for(request, cache_.find(request.page), now,
+                                            reader.has_used(request.page));
       if (is_loading_keys(reader, request)) request.keep = Keep::retained;
     }
     call.gaps = fetch.upkeep.size();
     // An old snapshot's pages would not be cached.
-    if (now - reader.began < read_lease_ || !reader.snapshot) upkeep_.add_requests(fetch, now);
+    if (now - reader.began < read_lease_ || !reader.snapshot)
+      cache_policy_.add_requests(fetch, now);
   }
   add_bases(fetch, reader, call);
 }

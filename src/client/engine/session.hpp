@@ -1,13 +1,13 @@
 #pragma once
 #include <memory>
 
+#include "engine/cache_policy.hpp"
 #include "engine/contested.hpp"
 #include "engine/footprint.hpp"
 #include "engine/habits.hpp"
-#include "engine/headway.hpp"
 #include "engine/known_trees.hpp"
+#include "engine/link_progress.hpp"
 #include "engine/optimism.hpp"
-#include "engine/upkeep.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
@@ -16,7 +16,7 @@ namespace strake::client {
 struct Call {
   Time sent;
   Time still_here;  // When it was last seen waiting for the link, so the answer is no older.
-  Headway headway;
+  LinkProgress link_progress;
   Time answered;
   std::uint64_t round = 0;   // One more than the round trips that had ended when it was sent.
   std::size_t expected = 0;  // The kind of Reply, unless that is a Failure.
@@ -91,7 +91,7 @@ class Session {
   // Whether any exchange at all is very likely to let the transaction read these from the cache.
   [[nodiscard]] bool needs_only_an_exchange(const Footprint& reader,
                                             const protocol::PageObjects& wanted, Time now);
-  [[nodiscard]] Upkeep& upkeep() { return upkeep_; }
+  [[nodiscard]] CachePolicy& upkeep() { return cache_policy_; }
   [[nodiscard]] KnownTrees& known_trees() { return known_trees_; }
 
   // Whether a request that nobody needs yet may be sent. It leaves room for those that are needed.
@@ -170,7 +170,7 @@ class Session {
   [[nodiscard]] Footprint* find(protocol::Key key) const;
 
   PageCache& cache_;
-  Upkeep upkeep_{cache_};
+  CachePolicy cache_policy_{cache_};
   Contested contested_;
   Habits habits_;
   Optimism optimism_;

@@ -90,7 +90,7 @@ bool Session::receive(ServerMessage message, Time now) {
   if (message.held_back != 0) note_held_back(message.held_back);
   for (Answer& answer : message.answers) finish(std::move(answer), message.seen, now);
   horizon_ = message.visible;
-  upkeep_.untrack_idle(horizon_);
+  cache_policy_.untrack_idle(horizon_);
   cache_.trim();
   if (message.renewed) retained_until_ = *message.renewed + read_lease_;
   return message.notices.answer;
@@ -108,9 +108,9 @@ Call& Session::call_for(const Answer& answer) const {
 void Session::take_recalls(const Notices& notices, Time now) {
   for (const PageId page : notices.recalled) {
     cache_.recall(page);
-    upkeep_.on_recall(page, now);
+    cache_policy_.on_recall(page, now);
   }
-  if (notices.answer) upkeep_.on_callback();
+  if (notices.answer) cache_policy_.on_callback();
   if (!notices.recalled.empty()) {  // Those pages are about to change.
     for (Footprint* footprint : open_) footprint->first_exchange = sent_ + 1;
   }
@@ -133,7 +133,7 @@ void Session::take_changes(const Notices& notices, MessageNumber seen, Time now)
     }
     PageCache::Copy* copy = cache_.find(change.page);
     if (copy == nullptr || !copy->tracked()) continue;
-    if (!change.objects.is_all()) upkeep_.on_change(change, *copy, now);
+    if (!change.objects.is_all()) cache_policy_.on_change(change, *copy, now);
     changes.emplace_back(change.page, &change);
   }
   cache_.take_changes(changes);
@@ -270,7 +270,7 @@ PageCache::Copy* Session::take_page(const PageReply& reply, Part& base, Time now
       reply.standing == Standing::unretained || reply.standing == Standing::retained;
   PageCache::Copy* copy = tracked ? cache_.merge(reply, base) : nullptr;
   if (copy != nullptr) {
-    Upkeep::on_merge(*copy, now);
+    CachePolicy::on_merge(*copy, now);
   } else if (!reply.covers.empty()) {
     base.add(reply.content, reply.covers);
     base.page_size = reply.size;

@@ -208,7 +208,7 @@ class Work {
                                  const std::shared_ptr<Call>& call) noexcept;
   void learn_habits(const Call& commit);
   void foresee(Lock& lock, Call& commit);
-  void upload(Lock& lock, std::span<const Redo> parts);
+  void send_parts(Lock& lock, std::span<const Redo> parts);
 
   // An object as it is with the transaction's adds.
   struct Sum {

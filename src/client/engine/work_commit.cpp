@@ -13,7 +13,7 @@ namespace {
 using protocol::Cause;
 
 // Few enough that a callback's answer is never far behind them.
-constexpr std::size_t uploads_in_flight = 4;
+constexpr std::size_t parts_in_flight = 4;
 
 [[noreturn]] void throw_in_doubt(const TransactionId& id) {
   try {
@@ -28,11 +28,12 @@ constexpr std::size_t uploads_in_flight = 4;
 
 }  // namespace
 
-void Work::upload(Lock& lock, std::span<const Redo> parts) {
+void Work::send_parts(Lock& lock, std::span<const Redo> parts) {
   std::deque<std::shared_ptr<Call>> calls;
   for (auto next = parts.begin(); next != parts.end() || !calls.empty();) {
-    if (next != parts.end() && calls.size() < uploads_in_flight) {
-      calls.push_back(participant_.ask(protocol::Upload{participant_.footprint().key, *next++}));
+    if (next != parts.end() && calls.size() < parts_in_flight) {
+      calls.push_back(
+          participant_.ask(protocol::CommitPart{participant_.footprint().key, *next++}));
     } else {
       std::ignore = expect<protocol::Done>(participant_.await(lock, *calls.front()));
       calls.pop_front();
@@ -128,7 +129,7 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
   // An overruled reader was a view after all. It commits only to make its id's outcome true.
   if (footprint.overruled) participant_.start_afresh();
   footprint.undisclosed_writes.clear();  // The redo names them.
-  upload(lock, std::span(parts).first(parts.size() - 1));
+  send_parts(lock, std::span(parts).first(parts.size() - 1));
   check_taken_ids();
   check_adds(parts);
 

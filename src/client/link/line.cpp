@@ -141,13 +141,13 @@ void Line::replace_call(CallPointer call) noexcept {
 // This also ends the wait of a thread in attend().
 void Line::hang_up(const CallPointer& call) noexcept {
   try {
-    asio::post(reactor_.context, [&sentry = reactor_.sentry, call] {
-      sentry.remove(call->descriptor);
+    asio::post(reactor_.context, [&socket_watcher = reactor_.socket_watcher, call] {
+      socket_watcher.remove(call->descriptor);
       if (const auto dialer = std::exchange(call->dialer, nullptr)) dialer->cancel();
       if (call->channel) call->channel->close();
     });
   } catch (...) {
-    // The server is told, at least. The sentry keeps the descriptor.
+    // The server is told, at least. The socket watcher keeps the descriptor.
     const std::scoped_lock lock(mutex_);
     if (call->open) shutdown(call->descriptor, SHUT_RDWR);
   }
@@ -163,7 +163,7 @@ bool Line::tick() noexcept {
   const CallPointer call = call_ && call_->open ? call_ : nullptr;
   if (call) call->look_for_held_packets();
   const Time heard = call ? call->uplink.heard() : Time{};
-  const auto headway = call ? call->uplink.take_headway() : std::nullopt;
+  const auto link_progress = call ? call->uplink.take_link_progress() : std::nullopt;
   const auto trickled = call ? std::exchange(call->trickled, {}) : std::nullopt;
   const auto waiting = call ? call->uplink.first_waiting() : std::nullopt;
   const Time looked = call ? call->looked : Time{};
@@ -171,7 +171,8 @@ bool Line::tick() noexcept {
   bool listened = false;
   tell([&](Listener& listener) {
     if (call) listener.on_heard(call->attempt, heard);
-    if (headway) listener.on_sending(call->attempt, headway->message, headway->time);
+    if (link_progress)
+      listener.on_sending(call->attempt, link_progress->message, link_progress->time);
     if (waiting) listener.on_waiting(call->attempt, *waiting, looked);
     if (trickled) listener.on_receiving(call->attempt, *trickled);
     listener.on_tick();
@@ -216,7 +217,7 @@ void Line::open(const CallPointer& call, std::unique_ptr<Channel> channel) {
   call->dialer.reset();
   call->channel = std::move(channel);
   call->descriptor = call->channel->withdraw();
-  reactor_.sentry.add(call->descriptor, during(call, &Line::serve));
+  reactor_.socket_watcher.add(call->descriptor, during(call, &Line::serve));
   {
     const std::scoped_lock lock(mutex_);
     call->open = call->reading = true;
@@ -255,14 +256,14 @@ bool Line::attend(std::unique_lock<std::mutex>& lock, Duration span) noexcept {
 Line::CallPointer Line::start_reading() {
   const std::scoped_lock lock(mutex_);
   if (!call_ || !call_->open || std::exchange(call_->reading, true)) return nullptr;
-  post_sentry(*call_);
+  post_socket_watcher(*call_);
   return call_;
 }
 
 void Line::stop_reading(const CallPointer& call) {
   const std::scoped_lock lock(mutex_);
   call->reading = false;
-  if (call_ == call) post_sentry(*call);
+  if (call_ == call) post_socket_watcher(*call);
 }
 
 bool Line::read(const CallPointer& call) noexcept {
@@ -291,12 +292,12 @@ std::optional<Buffer> Line::receive(const CallPointer& call) {
     if (!frame) {
       if (const Time now = LeaseClock::now(); channel.trickled(now)) call->trickled = now;
       // The next tick reports these, and a timeout may be shorter than a rest.
-      if (call->trickled || call->uplink.made_headway()) rest_until(Time::min());
+      if (call->trickled || call->uplink.made_link_progress()) rest_until(Time::min());
       send_due(call);
       return std::nullopt;
     }
     if (frame->kind == protocol::Frame::Kind::message) return std::move(frame->bytes);
-    call->uplink.take(decode<protocol::Receipt>(frame->bytes.bytes()), LeaseClock::now());
+    call->uplink.take(decode<protocol::LinkAck>(frame->bytes.bytes()), LeaseClock::now());
   }
 }
 
@@ -306,11 +307,12 @@ void Line::write(const CallPointer& call) {
   call->writing = flow != Channel::Flow::idle;
   call->blocked = flow == Channel::Flow::blocked;
   if (flow == Channel::Flow::more) asio::post(reactor_.context, during(call, &Line::write));
-  if (call->blocked) post_sentry(*call);
+  if (call->blocked) post_socket_watcher(*call);
 }
 
-void Line::post_sentry(const Call& call) {
-  reactor_.sentry.expect(call.descriptor, {.reading = !call.reading, .writing = call.blocked});
+void Line::post_socket_watcher(const Call& call) {
+  reactor_.socket_watcher.expect(call.descriptor,
+                                 {.reading = !call.reading, .writing = call.blocked});
 }
 
 void Line::fail(const CallPointer& call, const protocol::Failure& why) noexcept {

@@ -50,8 +50,8 @@ class Line : public std::enable_shared_from_this<Line> {
   // Sends what the uplink has ready. Needs `mutex_`.
   void send_due(const CallPointer& call);
   void write(const CallPointer& call);
-  // Tells the sentry what the reactor is to do next. Needs `mutex_`.
-  void post_sentry(const Call& call);
+  // Tells the socket watcher what the reactor is to do next. Needs `mutex_`.
+  void post_socket_watcher(const Call& call);
   void fail(const CallPointer& call, const protocol::Failure& why) noexcept;
   // Runs `step`, and ends the call if it throws.
   template <class Step>

@@ -20,7 +20,7 @@ constexpr std::size_t most_reactors = 8;
   const auto for_ever = boost::asio::make_work_guard(reactor.context);
   while (true) {
     try {
-      reactor.sentry.resume();
+      reactor.socket_watcher.resume();
       reactor.ticker.resume();
       reactor.context.run();
     } catch (const std::exception&) {

@@ -2,7 +2,7 @@
 #include <boost/asio/io_context.hpp>
 
 #include "link/lookups.hpp"
-#include "link/sentry.hpp"
+#include "link/socket_watcher.hpp"
 #include "link/ticker.hpp"
 #include "net/tls.hpp"
 
@@ -11,7 +11,7 @@ namespace strake::net {
 // A thread that serves many links, and what they share.
 struct Reactor {
   boost::asio::io_context context{1};
-  Sentry sentry{context};
+  SocketWatcher socket_watcher{context};
   Ticker ticker{context};
   Lookups lookups{context};
   TlsContext tls = TlsContext::client();

@@ -12,7 +12,7 @@ using protocol::Frame;
 
 // Just under the period of an idle session's pings, so that the two share a packet.
 constexpr Duration heartbeat_period = 900ms;
-// After this much silence, replies are held up or lost, so the server is asked for a receipt.
+// After this much silence, replies are held up or lost, so the server is asked for an ack.
 constexpr Duration long_silence = 1500ms;
 // Two clocks differ in rate by less than one part in this many.
 constexpr int clock_tolerance = 90;
@@ -81,28 +81,28 @@ Frame Uplink::cut_piece(Time now) {
   return leading;
 }
 
-void Uplink::take(const protocol::Receipt& receipt, Time now) {
-  if (receipt.taken < taken_ || receipt.taken > sent_ || receipt.sent < Time{}) {
+void Uplink::take(const protocol::LinkAck& ack, Time now) {
+  if (ack.taken < taken_ || ack.taken > sent_ || ack.sent < Time{}) {
     throw Malformed("it sent a receipt that makes no sense");
   }
-  // The receipt that was quickest to come tells most, until the clocks may have drifted.
-  const Duration ahead = receipt.sent - now;
-  const Duration drift = (now - std::exchange(last_receipt_, now)) / clock_tolerance;
+  // The ack that was quickest to come tells most, until the clocks may have drifted.
+  const Duration ahead = ack.sent - now;
+  const Duration drift = (now - std::exchange(last_ack_, now)) / clock_tolerance;
   clock_ahead_ = clock_ahead_ ? std::max(ahead, *clock_ahead_ - drift) : ahead;
 
   std::optional<Time> marked;
-  for (; !marks_.empty() && marks_.front().sent <= receipt.taken; marks_.pop_front()) {
+  for (; !marks_.empty() && marks_.front().sent <= ack.taken; marks_.pop_front()) {
     marked = marks_.front().time;
   }
-  const std::size_t taken = receipt.taken - std::exchange(taken_, receipt.taken);
+  const std::size_t taken = ack.taken - std::exchange(taken_, ack.taken);
   for (; !ends_.empty() && ends_.front() <= taken_; ends_.pop_front()) ++messages_taken_;
-  if ((taken > 0 || receipt.arriving) && !(ends_.empty() && messages_.empty())) {
-    headway_ = {messages_taken_ + 1, now};
+  if ((taken > 0 || ack.arriving) && !(ends_.empty() && messages_.empty())) {
+    link_progress_ = {messages_taken_ + 1, now};
   }
   if (!marked) return;
   last_measured_ = now;
-  // By the server's clock, so that the receipt's own wait behind other frames does not count.
-  resize_window(taken, std::max(receipt.sent - *clock_ahead_ - *marked, Duration{}));
+  // By the server's clock, so that the ack's own wait behind other frames does not count.
+  resize_window(taken, std::max(ack.sent - *clock_ahead_ - *marked, Duration{}));
 }
 
 // In a round trip it doubles, or halves.

@@ -22,7 +22,7 @@ class Uplink {
   void hear(Time when) { heard_ = std::max(heard_, when); }
   [[nodiscard]] Time heard() const { return heard_; }
   // Throws Malformed.
-  void take(const protocol::Receipt& receipt, Time now);
+  void take(const protocol::LinkAck& ack, Time now);
 
   // The first message that has yet to leave, if any, counting from 1 after the Hello.
   [[nodiscard]] std::optional<std::uint64_t> first_waiting() const {
@@ -30,17 +30,19 @@ class Uplink {
     return messages_taken_ + ends_.size() + 1;
   }
 
-  // A receipt that showed the link moving, while messages had yet to arrive whole.
-  struct Headway {
+  // An ack that showed the link moving, while messages had yet to arrive whole.
+  struct LinkProgress {
     std::uint64_t message = 0;  // The first of those, counting from 1 after the Hello.
     Time time;
   };
-  [[nodiscard]] bool made_headway() const { return headway_.has_value(); }
+  [[nodiscard]] bool made_link_progress() const { return link_progress_.has_value(); }
   // The latest, if there has been one since the last call.
-  [[nodiscard]] std::optional<Headway> take_headway() { return std::exchange(headway_, {}); }
+  [[nodiscard]] std::optional<LinkProgress> take_link_progress() {
+    return std::exchange(link_progress_, {});
+  }
 
  private:
-  // The window's use at a moment, whose receipt will show how long the link took.
+  // The window's use at a moment, whose ack will show how long the link took.
   struct Mark {
     std::uint64_t sent = 0;
     Time time;
@@ -56,18 +58,18 @@ class Uplink {
   bool greeted_ = false;
   std::uint64_t messages_taken_ = 0;
   std::deque<std::uint64_t> ends_;  // `sent_` at the end of each later message that has gone.
-  std::optional<Headway> headway_;
+  std::optional<LinkProgress> link_progress_;
 
   Time heard_;
   std::optional<Time> last_beat_;
   Time reported_;                        // `heard_`, as of that heartbeat.
   std::optional<Duration> clock_ahead_;  // The server's is at least this far ahead of ours.
-  Time last_receipt_;
+  Time last_ack_;
 
   std::size_t window_ = first_window;
-  std::uint64_t sent_ = 0;  // These three count as Receipt::taken does.
+  std::uint64_t sent_ = 0;  // These three count as LinkAck::taken does.
   std::uint64_t taken_ = 0;
-  std::uint64_t answer_due_ = 0;  // A receipt for this much will come unasked.
+  std::uint64_t answer_due_ = 0;  // An ack for this much will come unasked.
   std::deque<Mark> marks_;
   Time last_measured_;
   Duration least_delay_ = Duration::max();

@@ -3,7 +3,7 @@
 #include <strake/limits.hpp>
 
 #include "base/steps.hpp"
-#include "tree/upkeep.hpp"
+#include "tree/rebalance.hpp"
 
 namespace strake::tree {
 namespace {

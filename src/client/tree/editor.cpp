@@ -93,15 +93,15 @@ std::optional<Value> Editor::erase(const Tree& tree, Key key) {
   if (!spot.value) return std::nullopt;
   spot.bucket.save(tree.work(), key, std::nullopt);
   if (may_need_merging(tree.work(), spot.bucket.id(), key)) {
-    chores_[page_of(spot.bucket.id())] = {tree.root(), std::string(key)};
+    tasks_[page_of(spot.bucket.id())] = {tree.root(), std::string(key)};
   }
   return spot.value;
 }
 
-std::vector<Chore> Editor::chores() const {
-  std::vector<Chore> all;
-  all.reserve(chores_.size());
-  for (const auto& [page, chore] : chores_) all.push_back(chore);
+std::vector<RebalanceTask> Editor::tasks() const {
+  std::vector<RebalanceTask> all;
+  all.reserve(tasks_.size());
+  for (const auto& [page, task] : tasks_) all.push_back(task);
   return all;
 }
 
@@ -135,7 +135,7 @@ void Editor::place(const Tree& tree, const Bounds& bounds) {
 }
 
 bool Editor::make_room(const Tree& tree, std::span<const Item> items) {
-  std::vector<Chore> chores;
+  std::vector<RebalanceTask> tasks;
   while (!items.empty()) {
     const std::optional<PageId> leaf = tree.likely_leaf(items.front().key);
     const std::size_t before = leaf ? tree.work().page_size(*leaf) : 0;
@@ -149,21 +149,21 @@ bool Editor::make_room(const Tree& tree, std::span<const Item> items) {
     // Batches fill a leaf faster than upkeep can empty it, so they wait sooner than single keys.
     if (count == 1 ? may_spill(size, size - before) : size <= spilled_leaf) continue;
 
-    chores.push_back({.root = tree.root(),
-                      .key = std::string(coming.front().key),
-                      .is_new = true,
-                      .crowded = leaf.value_or(0),
-                      .coming = coming});
+    tasks.push_back({.root = tree.root(),
+                     .key = std::string(coming.front().key),
+                     .is_new = true,
+                     .crowded = leaf.value_or(0),
+                     .coming = coming});
     for (std::size_t passed = 0; const Item& item : coming) {  // A key in each new leaf.
       passed += item.footprint();
       if (passed < limits::page / 3) continue;
-      chores_if_aborted_.push_back({tree.root(), std::string(item.key)});
+      tasks_if_aborted_.push_back({tree.root(), std::string(item.key)});
       passed = 0;
     }
   }
-  if (chores.empty()) return true;
+  if (tasks.empty()) return true;
   turn_.reset();  // Or it might wait for itself.
-  turn_ = split_ahead(tree.work().client(), std::move(chores));
+  turn_ = split_ahead(tree.work().client(), std::move(tasks));
   return !turn_.has_value();
 }
 
@@ -182,12 +182,12 @@ void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item, bool room_
   } else if ((full || spot.draining) && volunteers(serial_of(spot.bucket.id()), item, size)) {
     const bool busy = tree.work().has_locked_remotely(page);
     const bool urgent = size > urgent_leaf;
-    chores_[page] = {.root = tree.root(),
-                     .key = std::string(item.key),
-                     .is_new = busy,
-                     .crowded = busy || urgent ? page : 0,
-                     .urgent = urgent,
-                     .recurs = busy};
+    tasks_[page] = {.root = tree.root(),
+                    .key = std::string(item.key),
+                    .is_new = busy,
+                    .crowded = busy || urgent ? page : 0,
+                    .urgent = urgent,
+                    .recurs = busy};
   }
 }
 
@@ -204,7 +204,7 @@ void Editor::split_now(const Tree& tree, Key key) {
     unshared_.insert(added.page);
   }
   unshared_.insert(leaf.page);
-  chores_.erase(leaf.page);
+  tasks_.erase(leaf.page);
 }
 
 }  // namespace strake::tree

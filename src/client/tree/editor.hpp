@@ -5,7 +5,7 @@
 
 #include "tree/draft.hpp"
 #include "tree/gaps.hpp"
-#include "tree/upkeep.hpp"
+#include "tree/rebalance.hpp"
 
 namespace strake::tree {
 
@@ -31,9 +31,11 @@ class Editor {
   // and before the commit.
   void place(client::Work& work);
 
-  [[nodiscard]] std::vector<Chore> chores() const;
+  [[nodiscard]] std::vector<RebalanceTask> tasks() const;
   // Those that are due if the transaction does not commit.
-  [[nodiscard]] std::span<const Chore> chores_if_aborted() const { return chores_if_aborted_; }
+  [[nodiscard]] std::span<const RebalanceTask> tasks_if_aborted() const {
+    return tasks_if_aborted_;
+  }
   [[nodiscard]] Gaps& gaps() { return gaps_; }
   [[nodiscard]] Draft& draft() { return draft_; }
   [[nodiscard]] const Draft& draft() const { return draft_; }
@@ -54,8 +56,8 @@ class Editor {
   boost::unordered_flat_set<PageId> unshared_;  // Leaves that it has made, or split.
   boost::unordered_flat_set<PageId> reshaped_;  // The roots of trees whose branches it has locked.
   HashMap<PageId, std::size_t> added_;          // The bytes that it has put in each leaf.
-  std::map<PageId, Chore> chores_;
-  std::vector<Chore> chores_if_aborted_;
+  std::map<PageId, RebalanceTask> tasks_;
+  std::vector<RebalanceTask> tasks_if_aborted_;
   std::optional<Turn> turn_;
   Gaps gaps_;
 };

@@ -3,8 +3,8 @@
 
 #include "tree/leaf.hpp"
 
-// An ordered map from keys to numbers, as ordinary transactional data. docs/objects.md has the
-// format.
+// An ordered map from keys to numbers, as ordinary transactional data. docs/internals/objects.md
+// has the format.
 //
 // 1. The leaves' bounds cover every key exactly once.
 // 2. An item is stored once: in the leaf that covers it, or in that leaf's donor.

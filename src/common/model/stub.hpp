@@ -12,7 +12,7 @@ namespace strake {
 }
 
 // What a page stores for a large object, whose bytes are in chunks, each alone on a page.
-// docs/objects.md has the format.
+// docs/internals/objects.md has the format.
 struct Stub {
   static constexpr std::uint32_t known_format = 1;
   static constexpr std::size_t chunk_size = limits::stored_object;

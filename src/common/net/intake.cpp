@@ -12,9 +12,9 @@ using protocol::Frame;
 
 // However many heartbeats come, the core hears of a few a second.
 constexpr Duration least_news = 100ms;
-// Receipts keep the client's window open, and its idea of the server's clock fresh.
-constexpr std::size_t bytes_per_receipt = 1 * limits::kib;
-constexpr Duration receipt_period = 10s;
+// Acks keep the client's window open, and its idea of the server's clock fresh.
+constexpr std::size_t bytes_per_ack = 1 * limits::kib;
+constexpr Duration ack_period = 10s;
 
 }  // namespace
 
@@ -60,12 +60,12 @@ std::optional<Buffer> Intake::next() {
   return std::nullopt;
 }
 
-std::optional<Frame> Intake::receipt(Time now, bool with_message) {
-  const bool useful = taken_ - last_receipt_.taken >= bytes_per_receipt ||
-                      now - last_receipt_.sent >= receipt_period;
+std::optional<Frame> Intake::ack(Time now, bool with_message) {
+  const bool useful =
+      taken_ - last_ack_.taken >= bytes_per_ack || now - last_ack_.sent >= ack_period;
   if (!beating_ || !(std::exchange(owed_, false) || (with_message && useful))) return std::nullopt;
-  last_receipt_ = {taken_, now, std::exchange(arriving_, false)};
-  return Frame{encode(last_receipt_), Frame::Kind::heartbeat};
+  last_ack_ = {taken_, now, std::exchange(arriving_, false)};
+  return Frame{encode(last_ack_), Frame::Kind::heartbeat};
 }
 
 }  // namespace strake::net

@@ -8,7 +8,7 @@ namespace strake::net {
 
 // The server's end of an Uplink. It has no I/O or clock of its own.
 //
-// Messages that the server is not ready for wait here, with no receipt, so that the heartbeats
+// Messages that the server is not ready for wait here, with no ack, so that the heartbeats
 // behind them can still be read. The client's window bounds them.
 class Intake {
  public:
@@ -28,8 +28,8 @@ class Intake {
 
   // When the client last heard from the server, if that is news.
   [[nodiscard]] std::optional<Time> take_heard() { return std::exchange(news_, std::nullopt); }
-  // A receipt, if one is due. They are due sooner if they can go `with_message`.
-  [[nodiscard]] std::optional<protocol::Frame> receipt(Time now, bool with_message);
+  // An ack, if one is due. They are due sooner if they can go `with_message`.
+  [[nodiscard]] std::optional<protocol::Frame> ack(Time now, bool with_message);
 
  private:
   void take(const protocol::Heartbeat& beat, Time now);
@@ -43,10 +43,10 @@ class Intake {
   std::optional<Time> news_;
 
   std::uint64_t taken_ = 0;
-  std::uint64_t asked_for_ = 0;  // Until this much is taken, the client waits for each receipt.
+  std::uint64_t asked_for_ = 0;  // Until this much is taken, the client waits for each ack.
   bool owed_ = false;
   bool arriving_ = false;
-  protocol::Receipt last_receipt_;
+  protocol::LinkAck last_ack_;
 };
 
 }  // namespace strake::net

@@ -14,7 +14,7 @@ struct Frame {
   enum class Kind : std::uint8_t {
     message,    // A whole one, or its last piece.
     piece,      // A leading piece of a client's message.
-    heartbeat,  // A Heartbeat from the client, or a Receipt from the server.
+    heartbeat,  // A Heartbeat from the client, or a LinkAck from the server.
   };
 
   Buffer bytes;
@@ -28,16 +28,16 @@ struct Frame {
 struct Heartbeat {
   // When the client last received a byte, on the server's clock. The lease runs from then.
   std::optional<Time> heard;
-  bool answer = false;  // Send a Receipt at once.
+  bool answer = false;  // Send a LinkAck at once.
 };
 
-struct Receipt {
+struct LinkAck {
   std::uint64_t taken = 0;  // The cost of the frames taken in since the first heartbeat.
   Time sent;
   bool arriving = false;  // More of the next frame has just come over a slow link.
 };
 
-// The most that a client's window lets it send ahead of the receipts.
+// The most that a client's window lets it send ahead of the acks.
 inline constexpr std::size_t largest_window = 1 * limits::mib;
 
 }  // namespace strake::protocol

@@ -3,7 +3,7 @@
 #include "protocol/handshake.hpp"
 #include "protocol/requests.hpp"
 
-// What the server sends. docs/protocol.md tells how the pieces work together.
+// What the server sends. docs/internals/protocol.md tells how the pieces work together.
 namespace strake::protocol {
 
 // What the server promises about a client's copy of a page.

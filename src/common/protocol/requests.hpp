@@ -9,7 +9,8 @@
 #include "protocol/check_outs.hpp"
 #include "protocol/revisions.hpp"
 
-// What a client sends after its Hello. docs/protocol.md tells how the pieces work together.
+// What a client sends after its Hello. docs/internals/protocol.md tells how the pieces work
+// together.
 namespace strake::protocol {
 
 // Names a view, one attempt at an update, a claim or a watch, within its session.
@@ -158,7 +159,7 @@ struct TakeSerials {
 };
 
 // A leading part of a large commit. Answered by Done.
-struct Upload {
+struct CommitPart {
   Key key = 0;
   Redo part;
 };
@@ -271,7 +272,7 @@ struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 
 // No request at all just delivers the disclosure, and is not answered. A request's place in
 // this list is its number, so new ones go at the end.
-using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, Upload,
+using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, CommitPart,
                              Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
                              JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup,
                              CheckChunks, BackupFinished, AskAside, ListCheckOuts, RevisionRequest>;

@@ -11,7 +11,7 @@ constexpr int rest_per_read = 3;
 constexpr std::size_t reads_side_by_side = 8;
 constexpr std::size_t reads_per_job = 128;
 
-// Damage is the mender's to see to, and the next round makes up for an expired state.
+// Damage is the repairer's to see to, and the next round makes up for an expired state.
 template <class Work>
 void unless_unreadable(Work work) {
   try {

@@ -5,7 +5,7 @@ namespace strake::cluster {
 Feed::Feed(Parts& parts, OpenStore& open, const Outflow& outflow, Name name)
     : parts_(parts),
       replica_(open.store.replica()),
-      mender_(open.log_mender),
+      repairer_(open.log_repairer),
       outflow_(outflow),
       name_(std::move(name)),
       heard_(parts.peers[name_].heard) {}
@@ -111,7 +111,7 @@ void Feed::on_unreadable(Time now) {
     stream_.unreadable_since = now;
     parts_.host.note("the log that " + name_ + " lacks is damaged on this disk");
   }
-  mender_.on_damage(stream_.sent);
+  repairer_.on_damage(stream_.sent);
   if (now >= *stream_.unreadable_since + time_to_mend) stream_.fit = Fit::out_of_reach;
 }
 

@@ -71,7 +71,7 @@ class Feed {
 
   Parts& parts_;
   Replica& replica_;
-  LogMender& mender_;
+  LogRepairer& repairer_;
   const Outflow& outflow_;
   const Name name_;
   Time heard_;

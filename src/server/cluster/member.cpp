@@ -33,7 +33,7 @@ void Member::on_message(const Name& from, Message message, Time now) {
 }
 
 void Member::on_link_lost(const Name& from, Time now) {
-  if (state_->reign) state_->reign->on_link_lost(from);
+  if (state_->leadership) state_->leadership->on_link_lost(from);
   state_->advance(now);
 }
 
@@ -70,7 +70,7 @@ void Member::on_clients_warned(Time now) {
   State& state = *state_;
   const Name heir = std::exchange(state.heir, {});
   if (heir.empty() || state.successor) return;
-  if (state.reign->could_succeed(heir, now)) {
+  if (state.leadership->could_succeed(heir, now)) {
     state.step_down(heir, "an operator asked", now);
   } else {
     state.parts.host.note(fmt::format("not handing over: {} is no longer healthy", heir));
@@ -89,7 +89,7 @@ void Member::on_unreachable(bool unreachable, Time now) {
 }
 
 void Member::on_lost_commit(const std::string& reason, Time now) {
-  if (state_->reign) state_->halt(reason, now);
+  if (state_->leadership) state_->halt(reason, now);
   state_->advance(now);
 }
 
@@ -114,7 +114,7 @@ Member::Refusal Member::switch_over(const Name& successor, Time now) {
   const auto next = successor.empty() ? state.best_successor(now) : std::optional(successor);
   if (!next) return "no standby is healthy and in sync";
   if (!state.parts.is_member(*next)) return fmt::format("{:?} is not a member", *next);
-  if (!state.reign->could_succeed(*next, now)) return *next + " is not healthy and in sync";
+  if (!state.leadership->could_succeed(*next, now)) return *next + " is not healthy and in sync";
   if (!state.heir.empty()) return "a switchover to " + state.heir + " is under way";
   state.heir = *next;
   state.announce(state.report(now), now);
@@ -144,8 +144,8 @@ Member::Refusal Member::vouch(Time now) {
 
 Member::Refusal Member::add_member(const Address& added, const Name& replaced, Time now) {
   State& state = *state_;
-  if (!state.reign) return state.parts.name() + " is not the primary";
-  std::vector<Address> members = state.reign->members();
+  if (!state.leadership) return state.parts.name() + " is not the primary";
+  std::vector<Address> members = state.leadership->members();
   if (std::ranges::count(members, added) > 0) return std::nullopt;
   if (replaced == state.parts.name()) return replaced + " is the primary. Switch over first";
   const auto is_replaced = [&](const Address& member) { return member.name == replaced; };
@@ -160,14 +160,15 @@ Member::Refusal Member::add_member(const Address& added, const Name& replaced, T
     if (member.for_members == added.for_members) return member.name + " has that address";
   }
   members.push_back(added);
-  state.reign->set_members(std::move(members));
+  state.leadership->set_members(std::move(members));
   state.advance(now);
   return std::nullopt;
 }
 
 Status Member::status(Time now) const {
   const State& state = *state_;
-  return overview(state.parts, state.report(now), state.reign ? &*state.reign : nullptr, now);
+  return overview(state.parts, state.report(now), state.leadership ? &*state.leadership : nullptr,
+                  now);
 }
 
 }  // namespace strake::cluster

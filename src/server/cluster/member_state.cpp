@@ -23,11 +23,11 @@ void Member::State::advance(Time now) {
   if (incarnation_ == 0) return;
   if (follower && follower->has_whole_log()) trusted = true;
   foundings.advance(report(now), now);
-  if (!reign) campaign(now);
-  if (reign) rule(now);
+  if (!leadership) campaign(now);
+  if (leadership) rule(now);
   if (trusted && keeper.open() != nullptr) parts.membership.doubt.clear();
   if (parts.pace.take_due(now)) {
-    if (reign) reign->pump(now);
+    if (leadership) leadership->pump(now);
     keeper.pump(now);
   }
   save_membership();
@@ -46,7 +46,7 @@ void Member::State::heartbeat(Time now) {
     parts.host.set_members(parts.membership.members);
   }
   next_heartbeat = now + parts.settings.heartbeat;
-  if (reign) reign->heartbeat(now);
+  if (leadership) leadership->heartbeat(now);
   if (OpenStore* open = keeper.open()) {
     note_work(now);
     watch.heartbeat(open->store, now);
@@ -93,7 +93,7 @@ Report Member::State::report(Time now) const {
               .trusted = trusted,
               .in_sync = parts.in_sync(parts.name()),
               .serving = gate.serves(now),
-              .wants_primary = reign ? reign->stranded(now) : election.wants_primary(now),
+              .wants_primary = leadership ? leadership->stranded(now) : election.wants_primary(now),
               .heir = heir,
               .force_time = watch.force_time(now)};
   // A doubt counts from when it arises until it is cleared on the disk.
@@ -113,7 +113,7 @@ Report Member::State::report(Time now) const {
   }
   if (!parts.is_member(parts.name())) self.trouble = Trouble::not_a_member;
   if (election.has_won()) self.role = Role::candidate;
-  if (reign) self.role = gate.role();
+  if (leadership) self.role = gate.role();
   return self;
 }
 
@@ -159,12 +159,12 @@ void Member::State::on_register(const Registered& registered, Time now) {
   if (parts.term.founding != current.term.founding) parts.term = {};
   learn_term(current.term, now);
   election.on_register(now);
-  if (reign) reign->on_register(before, now);
+  if (leadership) leadership->on_register(before, now);
 }
 
 // It keeps its term, so an answer that is still on its way cannot take it back to an earlier one.
 void Member::State::forget_register(const std::string& reason, Time now) {
-  if (reign) resign(reason, now);
+  if (leadership) resign(reason, now);
   follower.reset();
   election.end();
   trusted = false;
@@ -174,7 +174,7 @@ void Member::State::forget_register(const std::string& reason, Time now) {
 
 void Member::State::learn_term(Term term, Time now) {
   if (term <= parts.term) return;
-  if (reign) resign(fmt::format("term {} has begun", term.number), now);
+  if (leadership) resign(fmt::format("term {} has begun", term.number), now);
   parts.term = term;
   follower.reset();
   election.on_new_term(now);
@@ -208,7 +208,7 @@ void Member::State::on_opened(Store& store) {
         };
   };
   log().listen({.on_sealed = relay([this](const Buffer& group, Time now) {
-                  reign->on_sealed(group, now);
+                  leadership->on_sealed(group, now);
                   note_work(now);
                 }),
                 .on_forced = relay([this](Time now) {
@@ -219,7 +219,7 @@ void Member::State::on_opened(Store& store) {
                   watch.note_work(false, now);
                   on_forced(now);
                 }),
-                .on_room_wanted = relay([this](Time now) { reign->heartbeat(now); }),
+                .on_room_wanted = relay([this](Time now) { leadership->heartbeat(now); }),
                 .on_opened = relay([this](Time now) { advance(now); })});
   store.replica().listen_for_damage(relay([this](Time now) {
     if (trusted) keeper.open()->ask_for_what_is_damaged(now);
@@ -228,9 +228,9 @@ void Member::State::on_opened(Store& store) {
 
 void Member::State::on_forced(Time now) {
   if (follower) follower->on_forced(now);
-  if (reign) reign->on_forced(now);
+  if (leadership) leadership->on_forced(now);
   note_work(now);
-  if (!trusted || election.has_won() || (reign && reign->changing())) advance(now);
+  if (!trusted || election.has_won() || (leadership && leadership->changing())) advance(now);
 }
 
 void Member::State::note_work(Time now) { watch.note_work(log().has_work(), now); }
@@ -253,9 +253,9 @@ void Member::State::tend_store(Time now) {
 
 void Member::State::campaign(Time now) {
   if (keeper.open() == nullptr || keeper.foreign()) return election.end();
-  const auto mandate = election.advance(report(now), now);
-  if (!mandate) return;
-  const auto groups = log().lead(mandate->epoch, parts.term);
+  const auto primary_lease = election.advance(report(now), now);
+  if (!primary_lease) return;
+  const auto groups = log().lead(primary_lease->epoch, parts.term);
   if (!groups) return;
   check(!follower, "a new term has no earlier primary");
   parts.host.note(fmt::format("taking over in term {}", parts.term.number));
@@ -263,20 +263,20 @@ void Member::State::campaign(Time now) {
   trusted = true;
   election.end();
   keeper.want_copy(false, std::nullopt, now);
-  gate.on_answered(mandate->others_quiet_since);
-  gate.prepare(mandate->leases_ended, now);
-  reign.emplace(parts, *keeper.open(), *groups, now);
+  gate.on_answered(primary_lease->others_quiet_since);
+  gate.prepare(primary_lease->leases_ended, now);
+  leadership.emplace(parts, *keeper.open(), *groups, now);
 }
 
 void Member::State::rule(Time now) {
-  reign->advance(now);
+  leadership->advance(now);
   for (const Address& member : parts.membership.members) {
-    if (reign->trouble(member.name, now) == Trouble::diverged) {
+    if (leadership->trouble(member.name, now) == Trouble::diverged) {
       halt(fmt::format("{} has commits that {} lacks", member.name, parts.name()), now);
     }
   }
   if (log().opened() && !parts.alone()) parts.membership.stage = Stage::formed;
-  gate.advance(log().opened() && log().halted().empty(), reign->lease_end(), now);
+  gate.advance(log().opened() && log().halted().empty(), leadership->lease_end(), now);
   if (const Trouble sick = report(now).trouble; !successor && sick != Trouble::none) {
     if (const auto best = best_successor(now)) {
       left_for = sick;
@@ -296,7 +296,7 @@ void Member::State::rule(Time now) {
 std::optional<Name> Member::State::best_successor(Time now) const {
   const Names& names = parts.configuration().in_sync;
   const auto found = std::ranges::find_if(
-      names, [&](const Name& name) { return reign->could_succeed(name, now); });
+      names, [&](const Name& name) { return leadership->could_succeed(name, now); });
   return found == names.end() ? std::nullopt : std::optional(*found);
 }
 
@@ -324,7 +324,7 @@ void Member::State::resign(const std::string& reason, Time now) {
   gate.stop(std::nullopt, now);
   heir.clear();
   successor.reset();
-  reign.reset();
+  leadership.reset();
   keeper.release();
 }
 
@@ -351,7 +351,7 @@ void Member::State::on_report(const Name& from, const Report& report, Time now) 
 }
 
 void Member::State::on(const Name& from, Append append, Time now) {
-  if (!heeds(from, append.term, now) || keeper.open() == nullptr || keeper.foreign() || reign)
+  if (!heeds(from, append.term, now) || keeper.open() == nullptr || keeper.foreign() || leadership)
     return;
   if (!follower && !parts.is_saved()) return;
   if (!follower) follower.emplace(parts, keeper.open()->store.replica(), from);
@@ -362,10 +362,10 @@ void Member::State::on(const Name& from, Append append, Time now) {
 }
 
 void Member::State::on(const Name& from, Ack ack, Time now) {
-  if (!heeds(from, ack.term, now) || !reign) return;
-  reign->on_ack(from, std::move(ack), now);
-  if (reign->changing() || gate.role() != Role::primary) return advance(now);
-  gate.advance(true, reign->lease_end(), now);
+  if (!heeds(from, ack.term, now) || !leadership) return;
+  leadership->on_ack(from, std::move(ack), now);
+  if (leadership->changing() || gate.role() != Role::primary) return advance(now);
+  gate.advance(true, leadership->lease_end(), now);
 }
 
 void Member::State::on(const Name& from, const Handover& handover, Time now) {
@@ -383,27 +383,27 @@ void Member::State::on(const Name& from, Copy copy, Time now) {
 }
 
 void Member::State::on(const Name& from, const PagesWanted& wanted, Time /*now*/) {
-  if (trusted && keeper.open() != nullptr) keeper.open()->mender.on_request(from, wanted);
+  if (trusted && keeper.open() != nullptr) keeper.open()->repairer.on_request(from, wanted);
 }
 
 void Member::State::on(const Name& from, const PageCopies& copies, Time now) {
-  if (trusted && keeper.open() != nullptr) keeper.open()->mender.on_copies(from, copies, now);
+  if (trusted && keeper.open() != nullptr) keeper.open()->repairer.on_copies(from, copies, now);
 }
 
 void Member::State::on(const Name& from, const ReceiptsWanted& wanted, Time /*now*/) {
-  if (trusted && keeper.open() != nullptr) keeper.open()->receipt_mender.on_request(from, wanted);
+  if (trusted && keeper.open() != nullptr) keeper.open()->receipt_repairer.on_request(from, wanted);
 }
 
 void Member::State::on(const Name& /*from*/, const ReceiptsCopy& copy, Time /*now*/) {
-  if (trusted && keeper.open() != nullptr) keeper.open()->receipt_mender.on_copy(copy);
+  if (trusted && keeper.open() != nullptr) keeper.open()->receipt_repairer.on_copy(copy);
 }
 
 void Member::State::on(const Name& from, const LogWanted& wanted, Time /*now*/) {
-  if (LogMender* mender = keeper.log_mender()) mender->on_request(from, wanted);
+  if (LogRepairer* repairer = keeper.log_repairer()) repairer->on_request(from, wanted);
 }
 
 void Member::State::on(const Name& /*from*/, LogCopy copy, Time /*now*/) {
-  if (LogMender* mender = keeper.log_mender()) mender->on_copy(std::move(copy));
+  if (LogRepairer* repairer = keeper.log_repairer()) repairer->on_copy(std::move(copy));
 }
 
 void Member::State::on(const Name& from, const CacheWanted& wanted, Time /*now*/) {

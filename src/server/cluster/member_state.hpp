@@ -2,8 +2,8 @@
 #include "cluster/disk_watch.hpp"
 #include "cluster/follower.hpp"
 #include "cluster/foundings.hpp"
+#include "cluster/leadership.hpp"
 #include "cluster/member.hpp"
-#include "cluster/reign.hpp"
 #include "cluster/service_gate.hpp"
 
 namespace strake::cluster {
@@ -61,7 +61,7 @@ struct Member::State {
   Trouble left_for = Trouble::none;  // Why it gave up leading, until its store is open again.
 
   std::optional<Follower> follower;
-  std::optional<Reign> reign;
+  std::optional<Leadership> leadership;
   Name heir;                      // While its clients are warned of a switchover.
   std::optional<Name> successor;  // Once it has stopped serving.
 

@@ -68,7 +68,7 @@ bool is_sound(const Report* report) {
 }
 
 MemberStatus status_of(const Parts& parts, const Address& address, const Report& report, bool heard,
-                       const Reign* reign, Time now) {
+                       const Leadership* leadership, Time now) {
   const Name& name = address.name;
   MemberStatus member{
       .address = address,
@@ -79,7 +79,8 @@ MemberStatus status_of(const Parts& parts, const Address& address, const Report&
       .commit = report.commit,
       .votes = heard && report.seated && report.founding.number >= parts.founding.number,
       .doubt = report.membership.doubt};
-  if (reign != nullptr && name != parts.name()) member.trouble = reign->trouble(name, now);
+  if (leadership != nullptr && name != parts.name())
+    member.trouble = leadership->trouble(name, now);
   if (parts.peers.is_foreign(name, now)) member.trouble = Trouble::other_history;
   if (member.trouble == Trouble::none && !member.in_sync) member.trouble = Trouble::behind;
   return member;
@@ -87,10 +88,10 @@ MemberStatus status_of(const Parts& parts, const Address& address, const Report&
 
 }  // namespace
 
-Status overview(const Parts& parts, const Report& self, const Reign* reign, Time now) {
+Status overview(const Parts& parts, const Report& self, const Leadership* leadership, Time now) {
   // Clients can be sent on before the register has been read.
   const Names serving = parts.others(now, &Report::serving);
-  auto leader = reign != nullptr ? parts.name() : parts.peers.leader(parts.term, now);
+  auto leader = leadership != nullptr ? parts.name() : parts.peers.leader(parts.term, now);
   if (!parts.has_read_register() && !serving.empty()) leader = serving.front();
   const auto report_of = [&](const Name& name) -> const Report& {
     return name == parts.name() ? self : parts.peers[name].report;
@@ -108,7 +109,7 @@ Status overview(const Parts& parts, const Report& self, const Reign* reign, Time
     const bool heard = name == parts.name() || parts.peers.hears(name, now);
     if (heard) all_heard.push_back(&report);
     if (name == leader) status.primary = address;
-    status.members.push_back(status_of(parts, address, report, heard, reign, now));
+    status.members.push_back(status_of(parts, address, report, heard, leadership, now));
     status.members.back().lag_bytes = end - std::min(end, report.rank.length);
   }
   if (leader) status.heir = report_of(*leader).heir;

@@ -1,9 +1,10 @@
 #pragma once
-#include "cluster/reign.hpp"
+#include "cluster/leadership.hpp"
 
 namespace strake::cluster {
 
 // Puts what a member knows into words for an operator. `reign` is null unless it leads.
-[[nodiscard]] Status overview(const Parts& parts, const Report& self, const Reign* reign, Time now);
+[[nodiscard]] Status overview(const Parts& parts, const Report& self, const Leadership* leadership,
+                              Time now);
 
 }  // namespace strake::cluster

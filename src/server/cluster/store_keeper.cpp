@@ -11,9 +11,9 @@ void StoreKeeper::advance(Time now) {
     phase_ = Phase::closing;
     parts_.host.close_store();
   }
-  if (phase_ == Phase::mending && !closed_mender_->busy()) {
-    phase_ = closed_mender_->has_mended() ? Phase::to_open : Phase::absent;
-    closed_mender_.reset();
+  if (phase_ == Phase::mending && !closed_repairer_->busy()) {
+    phase_ = closed_repairer_->has_mended() ? Phase::to_open : Phase::absent;
+    closed_repairer_.reset();
   }
   if (phase_ == Phase::absent && copy_) {
     copy_->write();
@@ -29,7 +29,7 @@ void StoreKeeper::advance(Time now) {
 
 void StoreKeeper::heartbeat(Time now) {
   if (copy_) copy_->heartbeat(now);
-  if (LogMender* mender = log_mender()) mender->heartbeat(now);
+  if (LogRepairer* repairer = log_repairer()) repairer->heartbeat(now);
   if (!open_) return;
   open_->mirror.heartbeat(now);
   std::erase_if(open_->senders, [now](const auto& entry) { return entry.second.over(now); });
@@ -99,7 +99,7 @@ void StoreKeeper::on_copy_wanted(const Name& from, const CopyWanted& wanted, boo
     if (!open_ || !trusted || wanted.received > 0)
       return parts_.host.send(from, Copy{wanted.request});
     open_->senders.erase(from);
-    const auto on_damage = std::bind_front(&LogMender::on_damage, &open_->log_mender);
+    const auto on_damage = std::bind_front(&LogRepairer::on_damage, &open_->log_repairer);
     sender = &open_->senders
                   .try_emplace(from, parts_, open_->store, from, wanted.request, on_damage, now)
                   .first->second;
@@ -138,7 +138,7 @@ void StoreKeeper::on_no_store(const std::exception_ptr& error) {
   } catch (const DamagedLog& damage) {
     if (std::exchange(how_.may_lose_end, true)) {
       phase_ = Phase::mending;
-      closed_mender_.emplace(parts_, disk_, nullptr).on_damage(damage.point());
+      closed_repairer_.emplace(parts_, disk_, nullptr).on_damage(damage.point());
     } else {
       doubt(damage.what());
       phase_ = Phase::to_open;
@@ -158,9 +158,9 @@ void StoreKeeper::on_closed() {
   phase_ = copy_ ? Phase::absent : Phase::to_open;
 }
 
-LogMender* StoreKeeper::log_mender() {
-  if (open_) return &open_->log_mender;
-  return closed_mender_ ? &*closed_mender_ : nullptr;
+LogRepairer* StoreKeeper::log_repairer() {
+  if (open_) return &open_->log_repairer;
+  return closed_repairer_ ? &*closed_repairer_ : nullptr;
 }
 
 bool StoreKeeper::foreign() const {

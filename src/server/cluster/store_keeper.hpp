@@ -2,9 +2,9 @@
 #include "cluster/cache_mirror.hpp"
 #include "cluster/copy_receiver.hpp"
 #include "cluster/copy_sender.hpp"
-#include "cluster/log_mender.hpp"
-#include "cluster/page_mender.hpp"
-#include "cluster/receipt_mender.hpp"
+#include "cluster/log_repairer.hpp"
+#include "cluster/page_repairer.hpp"
+#include "cluster/receipt_repairer.hpp"
 
 namespace strake::cluster {
 
@@ -12,20 +12,20 @@ namespace strake::cluster {
 struct OpenStore {
   OpenStore(Parts& parts, Disk& disk, Store& opened)
       : store(opened),
-        mender(parts, opened),
-        receipt_mender(parts, opened),
-        log_mender(parts, disk, &opened),
+        repairer(parts, opened),
+        receipt_repairer(parts, opened),
+        log_repairer(parts, disk, &opened),
         mirror(parts, opened) {}
 
   void ask_for_what_is_damaged(Time now) {
-    mender.ask(now);
-    receipt_mender.ask(now);
+    repairer.ask(now);
+    receipt_repairer.ask(now);
   }
 
   Store& store;
-  PageMender mender;
-  ReceiptMender receipt_mender;
-  LogMender log_mender;
+  PageRepairer repairer;
+  ReceiptRepairer receipt_repairer;
+  LogRepairer log_repairer;
   CacheMirror mirror;
   std::map<Name, CopySender> senders;
   const Jobs::Owner alive = Jobs::new_owner();
@@ -63,7 +63,7 @@ class StoreKeeper {
 
   // Each is null unless there is one.
   [[nodiscard]] OpenStore* open() { return open_ ? &*open_ : nullptr; }
-  [[nodiscard]] LogMender* log_mender();
+  [[nodiscard]] LogRepairer* log_repairer();
 
   // Whether it has no store that it could open.
   [[nodiscard]] bool absent() const { return phase_ == Phase::absent; }
@@ -85,7 +85,7 @@ class StoreKeeper {
   Phase phase_ = Phase::to_open;
   AsMember how_;
   std::optional<OpenStore> open_;
-  std::optional<LogMender> closed_mender_;
+  std::optional<LogRepairer> closed_repairer_;
   std::optional<CopyReceiver> copy_;
   Name failed_source_;
   Time next_copy_ = Time::min();

@@ -26,7 +26,7 @@ std::optional<Mailbox::Arrival> Mailbox::arrive(protocol::ClientMessage& message
   const Latched latched(latch_);
   if (!open_) return std::nullopt;
   Arrival arrival{.number = ++received_, .awaited = seen_ < awaited_, .for_core = seen_ < awaited_};
-  note_receipt(message, now);
+  note_arrival(message, now);
 
   protocol::Disclosure& disclosure = message.disclosure;
   auto& ended = disclosure.ended;
@@ -50,7 +50,7 @@ void Mailbox::end_views(std::vector<Key>& ended) {
   std::erase_if(ended, [this](Key key) STRAKE_REQUIRES(latch_) { return views_.erase(key) > 0; });
 }
 
-void Mailbox::note_receipt(const protocol::ClientMessage& message, Time now) {
+void Mailbox::note_arrival(const protocol::ClientMessage& message, Time now) {
   require(message.seen <= sent_ && (message.seen == 0 || message.horizon <= horizon_),
           "it answers a message that was never sent");
   if (!std::holds_alternative<std::monostate>(message.request)) {
@@ -72,10 +72,11 @@ void Mailbox::note_heartbeat(Time heard) {
   heard_ = std::max(heard_, heard);
 }
 
-Mailbox::Outlook Mailbox::look(bool take_errand) {
+Mailbox::Outlook Mailbox::look(bool take_pending_reply) {
   const Latched latched(latch_);
   Outlook outlook{.closed = closed_, .urgent = is_urgent()};
-  if (take_errand && !errands_.empty()) outlook.errand = errands_.pop();
+  if (take_pending_reply && !pending_replies_.empty())
+    outlook.pending_reply = pending_replies_.pop();
   return outlook;
 }
 
@@ -91,13 +92,13 @@ bool Mailbox::is_urgent() const {
   });
 }
 
-std::optional<protocol::ServerMessage> Mailbox::compose(std::size_t errands) {
+std::optional<protocol::ServerMessage> Mailbox::compose(std::size_t pending_replies) {
   const Latched latched(latch_);
   if (!open_) return std::nullopt;
-  return next_message(errands);
+  return next_message(pending_replies);
 }
 
-protocol::ServerMessage Mailbox::next_message(std::size_t errands) {
+protocol::ServerMessage Mailbox::next_message(std::size_t pending_replies) {
   // Loaded under the latch, so it is no older than any snapshot that has been posted.
   const auto [visible, attested] = visible_.heading();
   protocol::ServerMessage message{.visible = visible,
@@ -110,7 +111,7 @@ protocol::ServerMessage Mailbox::next_message(std::size_t errands) {
     message.answers.push_back(std::move(answer));
     return true;
   });
-  unanswered_ -= message.answers.size() + errands;
+  unanswered_ -= message.answers.size() + pending_replies;
   horizon_ = visible;
   ++sent_;
   return message;
@@ -121,15 +122,15 @@ void Mailbox::post(MessageNumber request, protocol::Reply reply) {
   if (open_) answers_.push_back({request, std::move(reply)});
 }
 
-void Mailbox::post(Errand errand) {
+void Mailbox::post(PendingReply pending_reply) {
   const Latched latched(latch_);
   if (!open_) return;
-  auto* gathering = std::get_if<Gathering>(&errand.work);
+  auto* gathering = std::get_if<Gathering>(&pending_reply.work);
   if (gathering != nullptr && gathering->fetch.bulk) {
     const View* view = find_in(views_, gathering->fetch.key);
     gathering->checks_images = view != nullptr && view->for_backup;
   }
-  errands_.push(std::move(errand));
+  pending_replies_.push(std::move(pending_reply));
 }
 
 void Mailbox::post(protocol::Loss loss) {
@@ -235,12 +236,12 @@ bool Mailbox::has_unsent_recall() const {
 
 std::size_t Mailbox::waiting_bytes() const {
   const Latched latched(latch_);
-  return errands_.weight();
+  return pending_replies_.weight();
 }
 
 MessageNumber Mailbox::first_waiting() const {
   const Latched latched(latch_);
-  return errands_.first_request();
+  return pending_replies_.first_request();
 }
 
 void Mailbox::open_view(Key key, Snapshot snapshot, Time now) {
@@ -311,7 +312,7 @@ void Mailbox::drop_all() {
   notices_ = {};
   changes_.clear();
   answers_.clear();
-  errands_.clear();
+  pending_replies_.clear();
   views_.clear();
 }
 

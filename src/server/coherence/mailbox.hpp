@@ -3,7 +3,7 @@
 
 #include "base/containers.hpp"
 #include "coherence/change_queue.hpp"
-#include "coherence/errand_queue.hpp"
+#include "coherence/pending_reply_queue.hpp"
 #include "coherence/round_trip.hpp"
 #include "coherence/visible_state.hpp"
 
@@ -77,7 +77,7 @@ class Mailbox {
   struct Outlook {
     bool closed = false;
     bool urgent = false;  // Whether a message is due even without pages.
-    std::optional<Errand> errand;
+    std::optional<PendingReply> pending_reply;
   };
 
   Mailbox(const VisibleState& visible, MailboxLimits limits, Time now)
@@ -89,13 +89,13 @@ class Mailbox {
   // P4: the client was alive, and heard from the server, at `heard`. From the first call on,
   // nothing else renews its session's lease: a message may have been on its way for any time.
   void note_heartbeat(Time heard);
-  // Gives the next errand only if `take_errand`.
-  [[nodiscard]] Outlook look(bool take_errand);
-  // The next message, which must then be sent. It will also answer `errands`.
-  [[nodiscard]] std::optional<protocol::ServerMessage> compose(std::size_t errands);
+  // Gives the next pending reply only if `take_pending_reply`.
+  [[nodiscard]] Outlook look(bool take_pending_reply);
+  // The next message, which must then be sent. It will also answer `pending_replies`.
+  [[nodiscard]] std::optional<protocol::ServerMessage> compose(std::size_t pending_replies);
 
   void post(MessageNumber request, protocol::Reply reply);
-  void post(Errand errand);
+  void post(PendingReply pending_reply);
   void post(protocol::Loss loss);
   void post_news(std::vector<protocol::Touch> touches, std::vector<Key> lapsed);
   // Has the next message that arrives go to the core.
@@ -151,11 +151,12 @@ class Mailbox {
 
  private:
   void add_view(Key key, Snapshot snapshot, Time now) STRAKE_REQUIRES(latch_);
-  [[nodiscard]] protocol::ServerMessage next_message(std::size_t errands) STRAKE_REQUIRES(latch_);
+  [[nodiscard]] protocol::ServerMessage next_message(std::size_t pending_replies)
+      STRAKE_REQUIRES(latch_);
   void drop_all() STRAKE_REQUIRES(latch_);
   // Leaves the keys that are not of views.
   void end_views(std::vector<Key>& ended) STRAKE_REQUIRES(latch_);
-  void note_receipt(const protocol::ClientMessage& message, Time now) STRAKE_REQUIRES(latch_);
+  void note_arrival(const protocol::ClientMessage& message, Time now) STRAKE_REQUIRES(latch_);
   [[nodiscard]] bool is_urgent() const STRAKE_REQUIRES(latch_);
 
   const VisibleState& visible_;
@@ -167,7 +168,7 @@ class Mailbox {
   ChangeQueue changes_ STRAKE_GUARDED_BY(latch_);
   protocol::Notices notices_ STRAKE_GUARDED_BY(latch_);  // But for changes.
   std::vector<protocol::Answer> answers_ STRAKE_GUARDED_BY(latch_);
-  ErrandQueue errands_ STRAKE_GUARDED_BY(latch_);
+  PendingReplyQueue pending_replies_ STRAKE_GUARDED_BY(latch_);
   SmallMap<Key, View, 2> views_ STRAKE_GUARDED_BY(latch_);
 
   MessageNumber received_ STRAKE_GUARDED_BY(latch_) = 0;

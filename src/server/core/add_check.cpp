@@ -32,11 +32,11 @@ std::optional<Page> page_in_memory(Store& store, PageId page) try {
 }
 
 // The cache need not have kept what the store read for this commit. Null unless that was whole.
-const PageReport* report_on(PageId page, const Vouchers& vouchers) {
-  const Voucher* voucher = find_in(vouchers.of_pages, page);
-  if (voucher == nullptr) return nullptr;
-  const Finding finding = (*voucher)->finding;
-  return finding == Finding::whole || finding == Finding::healed ? voucher->get() : nullptr;
+const PageReport* report_on(PageId page, const PageChecks& page_checks) {
+  const PageCheck* page_check = find_in(page_checks.of_pages, page);
+  if (page_check == nullptr) return nullptr;
+  const Finding finding = (*page_check)->finding;
+  return finding == Finding::whole || finding == Finding::healed ? page_check->get() : nullptr;
 }
 
 std::optional<ObjectShape> shape_in(const Page& page, Serial serial) {
@@ -72,7 +72,7 @@ std::optional<Failure> refusal_of_adds(const Transaction& transaction, Store& st
       return;
     }
     const std::optional<Page> page = page_in_memory(store, redo.page);
-    const PageReport* report = report_on(redo.page, transaction.vouchers);
+    const PageReport* report = report_on(redo.page, transaction.page_checks);
     for_each_adds(redo, [&](ObjectId id, Adds adds) {
       if (failure) return;
       if (page ? !page->whole() : report == nullptr) {

@@ -5,7 +5,7 @@
 #include "protocol/check_outs.hpp"
 
 // Check-outs as the objects of `check_out_page`. Commits write them, so the log, archives, backups
-// and standbys carry them like any other data. docs/formats.md has the form.
+// and standbys carry them like any other data. docs/internals/formats.md has the form.
 namespace strake::core {
 
 using protocol::CheckedOut;

@@ -160,10 +160,10 @@ void CheckOuts::load(const Page& page) {
   unreadable_.reset();
 }
 
-Ruling CheckOuts::try_to_load(Vouchers& vouchers) {
+Ruling CheckOuts::try_to_load(PageChecks& page_checks) {
   RedoBuilder probe;  // The store reads a page in the background to vouch for a patch of it.
   probe.patch(object_id(check_out_page, 0), 0, {});
-  const Admission admission = store_.vouch_for(probe.finish(), vouchers);
+  const Admission admission = store_.check_readable(probe.finish(), page_checks);
   if (admission != Admission::granted && admission != Admission::page_damaged) return admission;
   try {
     if (const auto page = store_.try_read(check_out_page, store_.newest(), /*bulk=*/false)) {
@@ -171,7 +171,7 @@ Ruling CheckOuts::try_to_load(Vouchers& vouchers) {
       return Admission::granted;
     }
     if (admission == Admission::granted) {  // The cache did not keep it.
-      vouchers.of_pages.erase(check_out_page);
+      page_checks.of_pages.erase(check_out_page);
       return Admission::page_awaited;
     }
   } catch (const std::runtime_error& error) {
@@ -185,10 +185,10 @@ Ruling CheckOuts::try_to_load(Vouchers& vouchers) {
 
 std::optional<Failure> CheckOuts::why_unknown() {
   if (!unreadable_) return std::nullopt;
-  const Ruling ruling = try_to_load(listing_vouchers_);
+  const Ruling ruling = try_to_load(listing_page_checks_);
   if (!unreadable_) return std::nullopt;
   const auto* admission = std::get_if<Admission>(&ruling);
-  if (admission == nullptr || *admission != Admission::page_awaited) listing_vouchers_ = {};
+  if (admission == nullptr || *admission != Admission::page_awaited) listing_page_checks_ = {};
   if (admission == nullptr) return std::get<Failure>(ruling);
   return Failure{Cause::unavailable,
                  "the server has yet to read its check-outs; try again shortly"};
@@ -205,7 +205,7 @@ bool CheckOuts::needs_table(const Transaction& transaction) const {
 std::optional<Ruling> CheckOuts::rule_on(Transaction& transaction,
                                          std::span<const Transaction* const> partly_logged) {
   if (unreadable_ && needs_table(transaction)) {
-    Ruling ruling = try_to_load(transaction.vouchers);
+    Ruling ruling = try_to_load(transaction.page_checks);
     // Its writes have yet to be checked against what has just been loaded.
     return unreadable_ ? std::move(ruling) : Admission::page_awaited;
   }

@@ -32,7 +32,7 @@ class CheckOuts {
 
  private:
   void load(const Page& page);
-  [[nodiscard]] Ruling try_to_load(Vouchers& vouchers);
+  [[nodiscard]] Ruling try_to_load(PageChecks& page_checks);
   [[nodiscard]] bool needs_table(const Transaction& transaction) const;
   [[nodiscard]] std::optional<Failure> unmet(const Session& session,
                                              const protocol::CheckOutTerms& terms) const;
@@ -56,7 +56,7 @@ class CheckOuts {
   const SpaceMap& space_;
   const ClaimTable& claims_;
   std::optional<std::string> unreadable_;  // Why the page is yet to be loaded.
-  Vouchers listing_vouchers_;
+  PageChecks listing_page_checks_;
   HashSet<FileId> dropped_files_;  // Since the start. The forced catalogue may still list them.
 };
 

@@ -142,8 +142,9 @@ std::optional<Failure> Committer::refusal(const Transaction& transaction, const 
   return std::nullopt;
 }
 
-// S6. Room is taken back from uploads that have stalled, and from a session whose several have more
-// than a quarter of it. Others keep theirs, or large commits would keep aborting each other.
+// S6. Room is taken back from large commits that have stalled, and from a session whose several
+// have more than a quarter of it. Others keep theirs, or large commits would keep aborting each
+// other.
 bool Committer::make_room(const Transaction& transaction, std::size_t bytes, Time now) {
   const std::size_t room = settings_.waiting_redo_bytes;
   const std::size_t leading = leading_bytes(transaction, bytes);
@@ -152,20 +153,20 @@ bool Committer::make_room(const Transaction& transaction, std::size_t bytes, Tim
   const std::size_t limit = store_.is_large(leading) ? room : room + reserve;
   const auto fits = [&] { return transactions_.redo_bytes() + bytes <= limit; };
   if (fits()) return true;
-  std::vector<Transaction*> uploads;
-  HashMap<SessionId, std::size_t> uploaded{{transaction.session, bytes}};
+  std::vector<Transaction*> senders;
+  HashMap<SessionId, std::size_t> received{{transaction.session, bytes}};
   for (const auto& [id, other] : transactions_.all()) {
     if (other->phase != Phase::running || other->parts.empty()) continue;
-    uploaded[other->session] += other->redo_bytes;
-    if (other.get() != &transaction) uploads.push_back(other.get());
+    received[other->session] += other->redo_bytes;
+    if (other.get() != &transaction) senders.push_back(other.get());
   }
-  std::ranges::sort(uploads, std::greater(), &Transaction::redo_bytes);
-  const std::size_t share = std::max(room / 4, uploaded.at(transaction.session));
-  for (Transaction* upload : uploads) {
-    std::size_t& total = uploaded.at(upload->session);
-    if (now <= upload->next_part_due && total <= std::max(share, upload->redo_bytes)) continue;
-    total -= upload->redo_bytes;
-    transactions_.abort(*upload, {Cause::unavailable,
+  std::ranges::sort(senders, std::greater(), &Transaction::redo_bytes);
+  const std::size_t share = std::max(room / 4, received.at(transaction.session));
+  for (Transaction* sender : senders) {
+    std::size_t& total = received.at(sender->session);
+    if (now <= sender->next_part_due && total <= std::max(share, sender->redo_bytes)) continue;
+    total -= sender->redo_bytes;
+    transactions_.abort(*sender, {Cause::unavailable,
                                   "the server needed the room of this commit, which was slow to "
                                   "arrive or one of many large ones; try again"});
     if (fits()) return true;
@@ -173,22 +174,22 @@ bool Committer::make_room(const Transaction& transaction, std::size_t bytes, Tim
   return false;
 }
 
-bool Committer::upload(Transaction& transaction, Redo part, Time now) {
+bool Committer::add_part(Transaction& transaction, Redo part, Time now) {
   std::optional<Failure> failure = refusal(transaction, part, now);
   if (!failure && !make_room(transaction, part.size(), now)) failure = overloaded();
   if (failure) {
     transactions_.abort(transaction, *failure);
     return false;
   }
-  const Duration earned = settings_.upload_pace *
+  const Duration earned = settings_.part_pace *
                           static_cast<std::int64_t>(std::min(part.size(), limits::redo_part)) /
                           static_cast<std::int64_t>(limits::redo_part);
   transaction.next_part_due =
-      std::min(std::max(transaction.next_part_due, now) + earned, now + settings_.upload_pace);
+      std::min(std::max(transaction.next_part_due, now) + earned, now + settings_.part_pace);
   // So that any read is under way by its turn. But adds are checked against what is read, so that
   // must follow their X locks.
   if (std::ranges::none_of(part.pages(), &PageRedo::adds)) {
-    std::ignore = store_.vouch_for(part, transaction.vouchers);
+    std::ignore = store_.check_readable(part, transaction.page_checks);
   }
   if (part.size() > 0) transactions_.add_part(transaction, std::move(part));
   return true;
@@ -209,7 +210,7 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
     transaction.pages.push_back(revision_orders);
     transaction.revision = std::make_unique<protocol::RevisionChange>(std::move(*commit.revision));
   }
-  if (!upload(transaction, std::move(commit.last_part), now)) return false;
+  if (!add_part(transaction, std::move(commit.last_part), now)) return false;
   if (transaction.parts.empty()) transaction.parts.emplace_back();
 
   Transaction::Step step;
@@ -318,7 +319,7 @@ Ruling Committer::admit(Transaction& transaction) {
   }
   Admission admission = Admission::granted;
   for (const Redo& part : transaction.parts) {
-    admission = std::max(admission, store_.vouch_for(part, transaction.vouchers));
+    admission = std::max(admission, store_.check_readable(part, transaction.page_checks));
   }
   if (admission != Admission::granted) return admission;
   if (auto failure = refusal_of_adds(transaction, store_)) return std::move(*failure);
@@ -428,20 +429,20 @@ void Committer::append(Transaction& transaction, std::size_t index) {
   unforced_.push_back({position, &transaction, index, last ? last_commit_ : 0});
 }
 
-void Committer::when_log_has_room(Asker asker, std::function<void()> log, Time now) {
+void Committer::when_log_has_room(Requester requester, std::function<void()> log, Time now) {
   if (queues_due() == never) next_admission_ = now + admission_retry;
-  small_records_.push_back({asker, std::move(log), now});
+  small_records_.push_back({requester, std::move(log), now});
   admit_small_records(now);
 }
 
 void Committer::admit_small_records(Time now) {
   for (; !small_records_.empty(); small_records_.pop_front()) {
-    const auto& [asker, log, since] = small_records_.front();
+    const auto& [requester, log, since] = small_records_.front();
     const Admission admission = store_.admit({});
     if (admission == Admission::granted) {
       log();
     } else if (admission != Admission::later || now - since > settings_.longest_throttle) {
-      sessions_.reply(asker, failure_for(admission));
+      sessions_.reply(requester, failure_for(admission));
     } else {
       return;
     }
@@ -464,8 +465,10 @@ bool Committer::may_be_logging_for(std::string_view account) const {
   });
 }
 
-void Committer::reply_when_forced(Asker asker, protocol::Reply reply, const Concerns& concerns) {
-  when_forced([this, asker, reply = std::move(reply)] { sessions_.reply(asker, reply); }, concerns);
+void Committer::reply_when_forced(Requester requester, protocol::Reply reply,
+                                  const Concerns& concerns) {
+  when_forced([this, requester, reply = std::move(reply)] { sessions_.reply(requester, reply); },
+              concerns);
 }
 
 void Committer::on_forced(Forced forced, Time now) {
@@ -498,9 +501,9 @@ void Committer::on_forced(Forced forced, Time now) {
 }
 
 void Committer::announce(Transaction& transaction, CommitNumber commit, Time now) {
-  Byline byline(sessions_, transaction.session, transaction.label);
+  AuthorLabel author_label(sessions_, transaction.session, transaction.label);
   transaction.for_each_page(
-      [&](const PageRedo& redo) { publisher_.post(redo, commit, byline, now); });
+      [&](const PageRedo& redo) { publisher_.post(redo, commit, author_label, now); });
   sessions_.reply({transaction.session, transaction.commit_request},
                   protocol::Committed{commit, times_.record(transaction, commit, now)});
 }

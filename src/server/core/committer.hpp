@@ -30,13 +30,13 @@ class Committer {
             CheckOuts& check_outs, const SpaceMap& space, Time now);
 
   // These say whether the transaction survived.
-  bool upload(Transaction& transaction, Redo part, Time now);
+  bool add_part(Transaction& transaction, Redo part, Time now);
   bool commit(Transaction& transaction, MessageNumber request, protocol::Commit commit, Time now);
   // Goes as far as it can, for a transaction that has its X locks.
   void certify(Transaction& transaction, Time now);
 
-  // Calls `log` once the store can take a small record, or else tells the asker why it cannot.
-  void when_log_has_room(Asker asker, std::function<void()> log, Time now);
+  // Calls `log` once the store can take a small record, or else tells the requester why it cannot.
+  void when_log_has_room(Requester requester, std::function<void()> log, Time now);
   // Whether no client can still trust a page or a claim from an earlier epoch.
   [[nodiscard]] bool is_open(Time now) const { return now >= opens_at_; }
   void log_extent(ExtentIndex index);
@@ -49,7 +49,7 @@ class Committer {
   void when_forced(std::function<void()> reply, const Concerns& concerns = {}) {
     deferred_.add(std::move(reply), concerns);
   }
-  void reply_when_forced(Asker asker, protocol::Reply reply, const Concerns& concerns = {});
+  void reply_when_forced(Requester requester, protocol::Reply reply, const Concerns& concerns = {});
   // Whether anything has entered the log since the last call.
   [[nodiscard]] bool take_appended() {
     return std::exchange(reported_, deferred_.appended()) != deferred_.appended();
@@ -76,7 +76,7 @@ class Committer {
     Time since;
   };
   struct SmallRecord {
-    Asker asker;
+    Requester requester;
     std::function<void()> log;
     Time since;
   };
@@ -84,7 +84,7 @@ class Committer {
 
   [[nodiscard]] std::optional<Failure> refusal(const Transaction& transaction, const Redo& part,
                                                Time now) const;
-  // Says whether `bytes` more of its redo may wait for the log. It may abort others' uploads.
+  // Says whether `bytes` more of its redo may wait for the log. It may abort others' large commits.
   [[nodiscard]] bool make_room(const Transaction& transaction, std::size_t bytes, Time now);
   [[nodiscard]] Time queues_due() const {
     return small_.empty() && large_.empty() && small_records_.empty() ? never : next_admission_;

@@ -19,7 +19,7 @@ struct Comparison {
 };
 
 // It reads only the pages that were written between the two, and stops early if there is much to
-// read or to tell. It waits for the disk, so it is for a Chore. Throws as Store::read() does.
+// read or to tell. It waits for the disk, so it is for a ReplyMaker. Throws as Store::read() does.
 [[nodiscard]] protocol::Differences compare(Store& store, const Comparison& comparison);
 
 }  // namespace strake::core

@@ -66,9 +66,9 @@ struct Core::State : Parts {
                      fmt::format("a label may be {} bytes long", limits::label)};
     }
     if (!hello.witness) return std::nullopt;
-    const Notary::Finding finding = publisher.judge(*hello.witness);
-    if (finding == Notary::Finding::consistent) return std::nullopt;
-    if (finding == Notary::Finding::forged)
+    const HistorySigner::Finding finding = publisher.judge(*hello.witness);
+    if (finding == HistorySigner::Finding::consistent) return std::nullopt;
+    if (finding == HistorySigner::Finding::forged)
       return Failure{Cause::denied, "the client's record of this server is forged"};
     probe<"old disk found out">();
     halted = true;
@@ -203,12 +203,12 @@ struct Core::State : Parts {
     keep_within(session, weight, 2 * settings.session_pool, &Session::weight, now);
   }
 
-  void keep_within(Session& asker, std::size_t total, std::size_t limit, std::size_t Session::* use,
-                   Time now) {
-    if (total <= limit || !asker.open) return;
+  void keep_within(Session& requester, std::size_t total, std::size_t limit,
+                   std::size_t Session::* use, Time now) {
+    if (total <= limit || !requester.open) return;
     std::size_t lacking = total - limit;
-    auto chosen = who_gives_way(sessions, {&asker.peer, asker.*use, 0, lacking, use});
-    if (chosen.empty()) chosen.push_back(&asker);
+    auto chosen = who_gives_way(sessions, {&requester.peer, requester.*use, 0, lacking, use});
+    if (chosen.empty()) chosen.push_back(&requester);
     for (Session* session : std::views::reverse(chosen)) {  // The greediest first.
       const std::size_t part = std::min(lacking, session->*use);
       const std::size_t room = session->weight - part;
@@ -229,17 +229,18 @@ struct Core::State : Parts {
   }
 
   void answer_status(Time now) {
-    if (status_askers.empty() || now < next_report) return;
+    if (status_requesters.empty() || now < next_report) return;
     auto report = std::make_shared<const Report>(*this, now);
     next_report =
         now + 1ms * static_cast<std::int64_t>(report->weight() / report_bytes_per_millisecond);
-    // Earlier askers who are yet to be answered get this one too, so unread reports do not pile up.
+    // Earlier requesters who are yet to be answered get this one too, so unread reports do not pile
+    // up.
     auto newest = newest_report.lock();
     if (!newest) newest_report = newest = std::make_shared<NewestReport>();
     newest->store(std::move(report));
-    for (const Asker asker : std::exchange(status_askers, {})) {
-      sessions.reply_to_inquiry(asker, [newest](Store& store, Premises* premises) {
-        const HostReport host = premises != nullptr ? premises->report() : HostReport{};
+    for (const Requester requester : std::exchange(status_requesters, {})) {
+      sessions.reply_to_inquiry(requester, [newest](Store& store, HostServices* host_services) {
+        const HostReport host = host_services != nullptr ? host_services->report() : HostReport{};
         return protocol::Status{newest->load()->to_json(store.status(), host)};
       });
     }
@@ -298,8 +299,8 @@ struct Core::State : Parts {
   [[nodiscard]] Time next_timer() const {
     if (halted) return never;
     return std::min({callbacks.next_timer(), transactions.next_timer(), committer.next_timer(),
-                     uploads.next_timer(), watches.next_timer(), claims.next_timer(),
-                     status_askers.empty() ? never : next_report, next_expiry,
+                     large_commits.next_timer(), watches.next_timer(), claims.next_timer(),
+                     status_requesters.empty() ? never : next_report, next_expiry,
                      departed.empty() ? never : next_sweep});
   }
 
@@ -346,7 +347,7 @@ void Core::on_message(SessionId id, MessageNumber number, protocol::ClientMessag
     core.say_goodbye(*session, now);
   } else {
     dispatch(core, *session, number, message, now,
-             [&core](Session& asker, Time at) { core.weigh(asker, at); });
+             [&core](Session& requester, Time at) { core.weigh(requester, at); });
     core.watches.send_news(id);
     core.weigh(*session, now);
   }
@@ -409,7 +410,7 @@ void Core::on_timer(Time now) {
   if (now >= core.next_expiry) core.expire_sessions(now);
   if (now >= core.next_sweep) core.sweep(now);
   core.committer.on_timer(now);
-  core.uploads.on_timer(now);
+  core.large_commits.on_timer(now);
   core.watches.on_timer(now);
   core.settle(now);
 }

@@ -8,7 +8,7 @@ namespace {
 using protocol::PageObjects;
 
 void start(const Exchange& exchange, protocol::Begin& begin, bool enclosed) {
-  const auto& [core, session, asker, now] = exchange;
+  const auto& [core, session, requester, now] = exchange;
   exchange.require_new(begin.key);
   require(begin.label.size() <= limits::label, "a label is too long");
   Transaction& transaction = core.transactions.begin(session, begin, now);
@@ -26,7 +26,7 @@ void start(const Exchange& exchange, protocol::Begin& begin, bool enclosed) {
 }
 
 void end(const Exchange& exchange, Key key, MessageNumber seen) {
-  const auto& [core, session, asker, now] = exchange;
+  const auto& [core, session, requester, now] = exchange;
   session.mailbox().close_view(key);  // It may just have been overruled.
   core.claims.release({session.id, key});
   core.watches.remove(session.id, key);
@@ -59,7 +59,7 @@ void lock_writes(const Exchange& exchange, Transaction& transaction,
 
 std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
                                             protocol::ClientMessage& message) {
-  const auto& [core, session, asker, now] = exchange;
+  const auto& [core, session, requester, now] = exchange;
   protocol::Disclosure& disclosure = message.disclosure;
   Adoptions::on_answer(session, message.seen);
   require(!core.adoptions.holds_up_others(session, now), "it does not read its notices");

@@ -8,7 +8,7 @@
 
 #include "base/probe.hpp"
 #include "core/disclosure.hpp"
-#include "core/premises.hpp"
+#include "core/host_services.hpp"
 #include "core/resumption.hpp"
 #include "core/revision_requests.hpp"
 #include "core/runner.hpp"
@@ -32,7 +32,7 @@ class Dispatcher : private Exchange {
 
   void operator()(Fetch& fetch) {
     if (auto state = session.mailbox().view(fetch.key)) {
-      return core.sessions.reply_with(asker,
+      return core.sessions.reply_with(requester,
                                       coherence::Gathering{std::move(fetch), std::move(*state)});
     }
     Transaction* transaction = running_or_reply(fetch.key);
@@ -41,7 +41,7 @@ class Dispatcher : private Exchange {
       const Duration travel = std::min(session.round_trip, core.settings.longest_patience);
       transaction->delays.add(now - travel, travel, core.settings.longest_patience);
     }
-    Transaction::Step step{.request = asker.request};
+    Transaction::Step step{.request = requester.request};
     step.wanted.reserve(fetch.pages.size());
     for (PageRequest& request : fetch.pages) {
       if (request.objects.empty()) continue;
@@ -71,49 +71,50 @@ class Dispatcher : private Exchange {
     }
     if (Transaction* transaction = running_or_reply(list.key)) {
       add_step(*transaction, {.wanted = {{Granule::of(list.file), Lock::of(Mode::s)}},
-                              .request = asker.request,
+                              .request = requester.request,
                               .then = list});
     }
   }
 
   void operator()(const TakePages& take) {
     if (take.file && !core.space.exists(*take.file)) return reply(no_such(*take.file));
-    allocate([&core = core, asker = asker, take] {
-      if (!core.sessions.connected().contains(asker.session))
+    allocate([&core = core, requester = requester, take] {
+      if (!core.sessions.connected().contains(requester.session))
         return;  // It would hold them for ever.
-      const auto fresh = core.occupancy.take_pages(asker.session, take.file, take.count);
+      const auto fresh = core.occupancy.take_pages(requester.session, take.file, take.count);
       if (!fresh) {
         return core.sessions.reply(
-            asker, Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
+            requester,
+            Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
       }
       std::set<ExtentIndex> changed;
       if (fresh->run.count > 0) changed.insert(extent_of(fresh->run.first));
       for (const Vacancy& vacancy : fresh->vacancies) changed.insert(extent_of(vacancy.page));
       for (const ExtentIndex extent : changed) {
-        core.adoptions.note_grant(extent, asker.session);
+        core.adoptions.note_grant(extent, requester.session);
         core.committer.log_extent(extent);
       }
-      core.committer.reply_when_forced(asker, *fresh);
+      core.committer.reply_when_forced(requester, *fresh);
     });
   }
 
   void operator()(TakeSerials take) {
     if (!core.space.exists(take.extent))
       return reply(Failure{Cause::not_found, "there is no such page"});
-    allocate([&core = core, asker = asker, take] {
+    allocate([&core = core, requester = requester, take] {
       const Serials serials = core.space.take_serials(take.extent);
-      core.adoptions.note_grant(take.extent, asker.session);
+      core.adoptions.note_grant(take.extent, requester.session);
       core.committer.log_extent(take.extent);
-      core.committer.reply_when_forced(asker, serials);
+      core.committer.reply_when_forced(requester, serials);
     });
   }
 
-  void operator()(Upload& upload) {
-    Transaction* transaction = running_or_reply(upload.key);
+  void operator()(CommitPart& leading) {
+    Transaction* transaction = running_or_reply(leading.key);
     if (transaction == nullptr) return;
-    const std::size_t bytes = upload.part.size();
-    if (!core.committer.upload(*transaction, std::move(upload.part), now)) return reply(lost());
-    core.uploads.answer(*transaction, asker.request, bytes, now);
+    const std::size_t bytes = leading.part.size();
+    if (!core.committer.add_part(*transaction, std::move(leading.part), now)) return reply(lost());
+    core.large_commits.answer(*transaction, requester.request, bytes, now);
   }
 
   void operator()(Commit& commit) {
@@ -133,8 +134,8 @@ class Dispatcher : private Exchange {
               "a revision's name or id is out of range");
     }
     const std::uint64_t id = transaction->id();
-    core.uploads.release(*transaction, now);
-    if (!core.committer.commit(*transaction, asker.request, std::move(commit), now)) return;
+    core.large_commits.release(*transaction, now);
+    if (!core.committer.commit(*transaction, requester.request, std::move(commit), now)) return;
     if (!core.adoptions.vet(session, *transaction)) return;
     learn_from_end(core, *transaction, now);
     give_up_unused_writes(core, *transaction);
@@ -162,9 +163,9 @@ class Dispatcher : private Exchange {
     if (id.epoch == epochs.back().id) {
       if (const auto failure = fence(id)) return reply(*failure);
     }
-    const auto answer = [&sessions = core.sessions, to = asker, id] {
+    const auto answer = [&sessions = core.sessions, to = requester, id] {
       sessions.reply_to_inquiry(
-          to, [id](Store& store, Premises* /*unused*/) { return store.outcome(id); });
+          to, [id](Store& store, HostServices* /*unused*/) { return store.outcome(id); });
     };
     core.committer.when_forced(answer,
                                [&](const Transaction& writer) { return writer.commit_id == id; });
@@ -187,7 +188,7 @@ class Dispatcher : private Exchange {
     if (failure) return reply(*failure);
     // Writers that are already in the log finish first.
     const auto& claimed = core.claims.all().at({session.id, take.key}).objects;
-    core.committer.reply_when_forced(asker, Done{}, [&](const Transaction& writer) {
+    core.committer.reply_when_forced(requester, Done{}, [&](const Transaction& writer) {
       return std::ranges::any_of(claimed, [&](const PageObjects& part) {
         const Lock* lock = writer.lock_on(Granule::of(part.page));
         return lock != nullptr && lock->write.objects.overlap(part.objects);
@@ -199,13 +200,13 @@ class Dispatcher : private Exchange {
     if (const auto failure = core.check_outs.why_unknown()) return reply(*failure);
     std::vector<CheckOutTable::Entry> entries;
     for (const auto& [slot, entry] : core.check_out_table.all()) entries.push_back(entry);
-    auto copy = [entries = std::move(entries)](Store& /*unused*/, Premises* /*unused*/) {
+    auto copy = [entries = std::move(entries)](Store& /*unused*/, HostServices* /*unused*/) {
       protocol::CheckOuts list;
       for (const auto& entry : entries) list.all.push_back(*entry);
       return list;
     };
     core.committer.when_forced(
-        [&sessions = core.sessions, to = asker, copy = std::move(copy)]() mutable {
+        [&sessions = core.sessions, to = requester, copy = std::move(copy)]() mutable {
           sessions.reply_to_inquiry(to, std::move(copy));
         });
   }
@@ -259,7 +260,7 @@ class Dispatcher : private Exchange {
     reply(Done{});
   }
 
-  void operator()(AskStatus /*ask*/) { core.status_askers.push_back(asker); }
+  void operator()(AskStatus /*ask*/) { core.status_requesters.push_back(requester); }
 
   void operator()(AskInventory ask) {
     if (ask.credentials && !is_administrator()) return reply(only_administrators());
@@ -269,10 +270,10 @@ class Dispatcher : private Exchange {
     Inventory inventory{
         .history = core.store.history(), .commit = state->commit(), .extents = core.space.all()};
     if (!ask.credentials) return reply(std::move(inventory));
-    core.sessions.reply_with(asker, [inventory = std::move(inventory), state = *state](
-                                        Store& store, Premises* premises) mutable {
-      if (premises != nullptr)
-        inventory.credentials = premises->credentials(store.accounts_at(state));
+    core.sessions.reply_with(requester, [inventory = std::move(inventory), state = *state](
+                                            Store& store, HostServices* host_services) mutable {
+      if (host_services != nullptr)
+        inventory.credentials = host_services->credentials(store.accounts_at(state));
       return std::move(inventory);
     });
   }
@@ -283,13 +284,16 @@ class Dispatcher : private Exchange {
     if (!state) return reply(lost());
     const CommitNumber commit = state->commit();
     const std::uint64_t epoch = epoch_of(commit, core.store.epochs());
-    core.sessions.reply_with(asker, [note, commit, epoch](Store& /*unused*/, Premises* premises) {
-      if (premises == nullptr) return BackupDate{epoch};
-      const BackupDate date{epoch, premises->time_of_day()};
-      if (note.stage == BackupStage::coming) premises->before_backup();
-      if (note.stage == BackupStage::finished) premises->on_backup(commit);
-      return date;
-    });
+    core.sessions.reply_with(requester,
+                             [note, commit, epoch](Store& /*unused*/, HostServices* host_services) {
+                               if (host_services == nullptr) return BackupDate{epoch};
+                               const BackupDate date{epoch, host_services->time_of_day()};
+                               if (note.stage == BackupStage::coming)
+                                 host_services->before_backup();
+                               if (note.stage == BackupStage::finished)
+                                 host_services->on_backup(commit);
+                               return date;
+                             });
   }
 
   void operator()(BackupFinished backup) {
@@ -298,8 +302,8 @@ class Dispatcher : private Exchange {
         backup.epoch != epoch_of(backup.commit, core.store.epochs())) {
       return reply(Failure{Cause::history_discarded, "the backup is of another history or copy"});
     }
-    core.sessions.reply_with(asker, [backup](Store& /*unused*/, Premises* premises) {
-      if (premises != nullptr) premises->on_backup(backup.commit);
+    core.sessions.reply_with(requester, [backup](Store& /*unused*/, HostServices* host_services) {
+      if (host_services != nullptr) host_services->on_backup(backup.commit);
       return Done{};
     });
   }
@@ -313,8 +317,9 @@ class Dispatcher : private Exchange {
   }
 
   void operator()(AskAside ask) {
-    core.sessions.reply_with(
-        asker, [ask](Store& store, Premises* /*unused*/) { return store.read_aside(ask.page); });
+    core.sessions.reply_with(requester, [ask](Store& store, HostServices* /*unused*/) {
+      return store.read_aside(ask.page);
+    });
   }
 
   void operator()(End end) {
@@ -344,7 +349,7 @@ class Dispatcher : private Exchange {
 
   void allocate(std::function<void()> grant) {
     if (!may_write()) return reply(read_only_account());
-    core.committer.when_log_has_room(asker, std::move(grant), now);
+    core.committer.when_log_has_room(requester, std::move(grant), now);
   }
 
   void add_step(Transaction& transaction, Transaction::Step step) {

@@ -23,14 +23,14 @@ void require_distinct(const std::vector<Entry>& entries, Name Entry::* name) {
 struct Exchange {
   Parts& core;
   Session& session;
-  Asker asker;
+  Requester requester;
   Time now;
 
   [[nodiscard]] static Failure lost() {
     return {Cause::conflict, "the transaction has aborted; run it again"};
   }
 
-  void reply(protocol::Reply reply) const { core.sessions.reply(asker, std::move(reply)); }
+  void reply(protocol::Reply reply) const { core.sessions.reply(requester, std::move(reply)); }
   [[nodiscard]] bool may_write() const { return session.peer.role != Role::read_only; }
 
   void require_new(Key key) const {

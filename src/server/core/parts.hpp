@@ -4,7 +4,7 @@
 #include "core/adoptions.hpp"
 #include "core/committer.hpp"
 #include "core/contested_objects.hpp"
-#include "core/upload_turns.hpp"
+#include "core/large_commit_queue.hpp"
 
 namespace strake::core {
 
@@ -47,7 +47,7 @@ struct Parts {
   Publisher publisher{settings, store, visible, copies, watches, occupancy};
   Transactions transactions{settings, sessions, space, callbacks};
   Adoptions adoptions{settings, sessions, space, transactions};
-  UploadTurns uploads{settings, store, sessions, transactions};
+  LargeCommitQueue large_commits{settings, store, sessions, transactions};
   Committer committer;
   AccountChanger account_changer{sessions, committer};
   struct Dismissal {
@@ -55,7 +55,7 @@ struct Parts {
     const char* why;
   };
   std::optional<Dismissal> dismissal;  // By the message that is being dispatched.
-  std::vector<Asker> status_askers;
+  std::vector<Requester> status_requesters;
   HashMap<std::string, std::size_t> fences;  // On other sessions' ids, by the account that asked.
   Traffic traffic;
 };

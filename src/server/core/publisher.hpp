@@ -1,5 +1,5 @@
 #pragma once
-#include "core/notary.hpp"
+#include "core/history_signer.hpp"
 #include "core/notifier.hpp"
 #include "core/occupancy.hpp"
 #include "core/watch_table.hpp"
@@ -15,19 +15,19 @@ class Publisher {
         notifier_(copies, settings.steps_per_turn),
         watches_(watches),
         occupancy_(occupancy),
-        notary_(settings.signing_key, store) {
+        history_signer_(settings.signing_key, store) {
     advance(store.newest());
   }
 
   // The notifier has told the caches.
-  void post(const PageRedo& redo, CommitNumber commit, Byline& byline, Time now) {
-    watches_.publish(redo, commit, byline, now);
+  void post(const PageRedo& redo, CommitNumber commit, AuthorLabel& author_label, Time now) {
+    watches_.publish(redo, commit, author_label, now);
     occupancy_.on_commit(redo);
   }
 
   // Every page of every commit in `state` has been posted.
   void advance(Snapshot state) {
-    witness_ = notary_.attest(state.commit());
+    witness_ = history_signer_.attest(state.commit());
     visible_.advance(std::move(state), {witness_.commit, witness_.signature});
   }
 
@@ -36,8 +36,8 @@ class Publisher {
 
   // Of the visible state.
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
-  [[nodiscard]] Notary::Finding judge(const protocol::Witness& witness) const {
-    return notary_.judge(witness, witness_.commit);
+  [[nodiscard]] HistorySigner::Finding judge(const protocol::Witness& witness) const {
+    return history_signer_.judge(witness, witness_.commit);
   }
   [[nodiscard]] Notifier& notifier() { return notifier_; }
   [[nodiscard]] const Notifier& notifier() const { return notifier_; }
@@ -47,7 +47,7 @@ class Publisher {
   Notifier notifier_;
   WatchTable& watches_;
   Occupancy& occupancy_;
-  Notary notary_;
+  HistorySigner history_signer_;
   protocol::Witness witness_;
 };
 

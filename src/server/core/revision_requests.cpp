@@ -16,7 +16,7 @@ class RevisionRequests : private Exchange {
 
   void operator()(protocol::ListRevisions /*list*/) {
     core.sessions.reply_to_inquiry(
-        asker, [visible = visible()](Store& store, Premises* /*unused*/) {
+        requester, [visible = visible()](Store& store, HostServices* /*unused*/) {
           protocol::Revisions list{store.revisions().all};
           std::erase_if(list.all, [&](const RevisionInfo& info) { return info.commit > visible; });
           return list;
@@ -51,7 +51,7 @@ class RevisionRequests : private Exchange {
       add_stretches(core.space.extents_of(*file), request.first, comparison);
     }
     core.sessions.reply_with(
-        asker, [comparison = std::move(comparison)](Store& store, Premises* /*unused*/) {
+        requester, [comparison = std::move(comparison)](Store& store, HostServices* /*unused*/) {
           return compare(store, comparison);
         });
   }

@@ -8,12 +8,14 @@ void run_transaction(Parts& core, Transaction& transaction, Time now) {
     const Duration waited = transaction.timeline.enter(Timeline::Stage::none, now);
     Transaction::Step step = std::move(transaction.steps.front());
     transaction.steps.pop_front();
-    const Asker asker{transaction.session, step.request};
+    const Requester requester{transaction.session, step.request};
     if (auto* fetch = std::get_if<protocol::Fetch>(&step.then)) {
       core.traffic.fetch_locks.add(waited);
-      core.sessions.reply_with(asker, coherence::Gathering{std::move(*fetch), core.visible.pin()});
+      core.sessions.reply_with(requester,
+                               coherence::Gathering{std::move(*fetch), core.visible.pin()});
     } else if (const auto* list = std::get_if<protocol::ListPages>(&step.then)) {
-      core.sessions.reply(asker, core.occupancy.list(list->file, core.publisher.witness().commit));
+      core.sessions.reply(requester,
+                          core.occupancy.list(list->file, core.publisher.witness().commit));
     }
   }
   using Phase = Transaction::Phase;

@@ -28,7 +28,7 @@ class Responder {
 };
 
 // A request that is yet to be answered.
-struct Asker {
+struct Requester {
   SessionId session = 0;
   MessageNumber request = 0;
 };

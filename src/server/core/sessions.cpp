@@ -64,24 +64,25 @@ std::string Sessions::name(SessionId id, const std::string& label) const {
   return session != nullptr ? describe(*session, label) : "a client that has left";
 }
 
-void Sessions::reply(Asker asker, protocol::Reply reply) {
-  if (const Session* session = find(asker.session)) {
-    session->mailbox().post(asker.request, std::move(reply));
+void Sessions::reply(Requester requester, protocol::Reply reply) {
+  if (const Session* session = find(requester.session)) {
+    session->mailbox().post(requester.request, std::move(reply));
     wake(*session);
   }
 }
 
-void Sessions::reply_with(Asker asker, decltype(coherence::Errand::work) work) {
-  post(asker.session, {.request = asker.request, .work = std::move(work)});
+void Sessions::reply_with(Requester requester, decltype(coherence::PendingReply::work) work) {
+  post(requester.session, {.request = requester.request, .work = std::move(work)});
 }
 
-void Sessions::reply_to_inquiry(Asker asker, coherence::Chore chore) {
-  post(asker.session, {.request = asker.request, .work = std::move(chore), .inquiry = true});
+void Sessions::reply_to_inquiry(Requester requester, coherence::ReplyMaker reply_maker) {
+  post(requester.session,
+       {.request = requester.request, .work = std::move(reply_maker), .inquiry = true});
 }
 
-void Sessions::post(SessionId id, coherence::Errand errand) {
+void Sessions::post(SessionId id, coherence::PendingReply pending_reply) {
   if (const Session* session = find(id)) {
-    session->mailbox().post(std::move(errand));
+    session->mailbox().post(std::move(pending_reply));
     wake(*session);
   }
 }

@@ -41,17 +41,17 @@ class Sessions {
     return by_account_;
   }
 
-  void reply(Asker asker, protocol::Reply reply);
+  void reply(Requester requester, protocol::Reply reply);
   // Leaves the reply to be made outside the core.
-  void reply_with(Asker asker, decltype(coherence::Errand::work) work);
+  void reply_with(Requester requester, decltype(coherence::PendingReply::work) work);
   // Likewise, for a question that must be answered however busy the disk is with pages.
-  void reply_to_inquiry(Asker asker, coherence::Chore chore);
+  void reply_to_inquiry(Requester requester, coherence::ReplyMaker reply_maker);
   // Has the session respond once the present event is over.
   void wake(const Session& session);
   [[nodiscard]] Woken take_woken();
 
  private:
-  void post(SessionId id, coherence::Errand errand);
+  void post(SessionId id, coherence::PendingReply pending_reply);
 
   const coherence::VisibleState& visible_;
   const coherence::MailboxLimits limits_;

@@ -77,9 +77,9 @@ struct Settings {
   std::size_t waiting_image_bytes = 256 * limits::mib;
   std::size_t waiting_redo_bytes = 512 * limits::mib;
   // Past this much of that, large commits take turns to arrive.
-  std::size_t upload_room = 256 * limits::mib;
-  // An upload that takes longer than this for each part gives its room to those who need it.
-  Duration upload_pace = 1s;
+  std::size_t large_commit_room = 256 * limits::mib;
+  // A large commit that takes longer than this for each part gives its room to those who need it.
+  Duration part_pace = 1s;
   // A try at admission looks at every page, so a wide commit waits longer between tries.
   Duration retry_per_page = 4us;
   // New commits are refused while one has waited this long for the store.
@@ -91,8 +91,9 @@ struct Settings {
 
 // Turns begin at half of the room or sooner, so that the commit whose turn it is has room to end.
 [[nodiscard]] inline Settings with_room_for_commits(Settings settings, std::size_t memory_bytes) {
-  settings.upload_room = memory_bytes / 8;
-  settings.waiting_redo_bytes = std::max(settings.waiting_redo_bytes, 2 * settings.upload_room);
+  settings.large_commit_room = memory_bytes / 8;
+  settings.waiting_redo_bytes =
+      std::max(settings.waiting_redo_bytes, 2 * settings.large_commit_room);
   return settings;
 }
 

@@ -14,7 +14,7 @@ using ByAccount = std::map<Sessions::Account, HashSet<Member*>>;
 // A session or its connection wants more of something that all share, and there is too little.
 template <class Member>
 struct ShortageAmong {
-  const Peer* asker = nullptr;
+  const Peer* requester = nullptr;
   std::size_t wanted = 0;     // By its session, in all.
   std::size_t uncounted = 0;  // The part of that which `use` does not yet show.
   std::size_t lacking = 0;
@@ -28,11 +28,11 @@ using Shortage = ShortageAmong<Session>;
   return role == Role::read_only ? 8 : 4;
 }
 
-// The sessions that must give way, or none if the asker must.
+// The sessions that must give way, or none if the requester must.
 //
 // Nothing is set aside, so one account may use everything while nobody else wants it. The account
-// that uses the most for its role gives way, its largest sessions first. Within the asker's own
-// account, or one of a higher role, only a session that uses far more than the asker does.
+// that uses the most for its role gives way, its largest sessions first. Within the requester's own
+// account, or one of a higher role, only a session that uses far more than the requester does.
 template <class Member>
 [[nodiscard]] std::vector<Member*> who_gives_way(const ByAccount<Member>& accounts,
                                                  const ShortageAmong<Member>& shortage) {
@@ -41,8 +41,8 @@ template <class Member>
     for (const Member* member : members) sum += shortage.use(*member);
     return sum;
   };
-  const Role role = shortage.asker->role;
-  const auto* own = find_in(accounts, {role, shortage.asker->account});
+  const Role role = shortage.requester->role;
+  const auto* own = find_in(accounts, {role, shortage.requester->account});
   const std::size_t own_total = shortage.uncounted + (own != nullptr ? total(*own) : 0);
 
   const HashSet<Member*>* greediest = own;

@@ -2,8 +2,8 @@
 #include <string>
 #include <vector>
 
+#include "core/host_services.hpp"
 #include "core/parts.hpp"
-#include "core/premises.hpp"
 
 namespace strake::core {
 

@@ -8,7 +8,7 @@
 #include "core/session.hpp"
 #include "core/timeline.hpp"
 #include "model/bucket.hpp"
-#include "store/vouchers.hpp"
+#include "store/page_checks.hpp"
 
 namespace strake::core {
 
@@ -105,14 +105,14 @@ struct Transaction : Locker {
   std::size_t settled = 0;          // and of those so many have no answer to come.
   std::optional<PageId> unsettled;  // The last whose callbacks it had to await.
   std::size_t redo_bytes = 0;
-  Time next_part_due;                       // After this, its upload has stalled.
-  std::vector<MessageNumber> held_uploads;  // Unanswered until its turn.
+  Time next_part_due;                     // After this, its commit has stalled.
+  std::vector<MessageNumber> held_parts;  // Unanswered until its turn.
   bool had_turn = false;
   TransactionId commit_id;
   MessageNumber commit_request = 0;
   bool large = false;  // Known once it asks for room in the log.
   bool throttled = false;
-  Vouchers vouchers;
+  PageChecks page_checks;
   struct CheckOuts {
     protocol::CheckOutTerms terms;
     std::optional<protocol::CheckedOut> after;  // What their change makes of the check-out.

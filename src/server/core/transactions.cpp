@@ -361,8 +361,8 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
   for (const Transaction::Step& step : transaction.steps) {
     if (step.request != 0) sessions_.reply({session.id, step.request}, failure);
   }
-  for (const MessageNumber upload : transaction.held_uploads) {
-    sessions_.reply({session.id, upload}, failure);
+  for (const MessageNumber request : transaction.held_parts) {
+    sessions_.reply({session.id, request}, failure);
   }
   if (transaction.commit_request != 0)
     sessions_.reply({session.id, transaction.commit_request}, failure);

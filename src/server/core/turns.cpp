@@ -6,7 +6,7 @@ namespace strake::core {
 
 ObjectSet to_lock_for_writing(const Exchange& exchange, Transaction& transaction,
                               const protocol::PageRequest& request, bool for_update) {
-  const auto& [core, session, asker, now] = exchange;
+  const auto& [core, session, requester, now] = exchange;
   if (for_update) return request.objects;
   // An update within another must not come to wait for it, and housekeeping locks what it needs.
   if (core.contested.empty() || request.objects.is_all() || transaction.yields ||

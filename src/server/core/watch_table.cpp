@@ -84,7 +84,7 @@ std::optional<Failure> WatchTable::add(Session& session, protocol::TakeWatch req
   return std::nullopt;
 }
 
-bool WatchTable::make_room(const Watcher& asker, std::size_t weight) {
+bool WatchTable::make_room(const Watcher& requester, std::size_t weight) {
   const auto fits = [&] { return weight_ + weight <= settings_.watched; };
   if (fits()) return true;
   const auto use = [&](const Session& session) {
@@ -92,7 +92,7 @@ bool WatchTable::make_room(const Watcher& asker, std::size_t weight) {
     return watcher != nullptr ? watcher->weight : 0;
   };
   for (Session* session :
-       who_gives_way(sessions_, {&asker.session->peer, asker.weight + weight, weight,
+       who_gives_way(sessions_, {&requester.session->peer, requester.weight + weight, weight,
                                  weight_ + weight - settings_.watched, use})) {
     const auto& watches = watchers_.at(session->id).watches;
     while (!watches.empty() && !fits()) lapse(*session, watches.rbegin()->first);
@@ -147,13 +147,14 @@ void WatchTable::recount(Watch& watch) const {
   if (std::exchange(watch.interval, interval_) != interval_) watch.notes = watch.early_news = 0;
 }
 
-void WatchTable::publish(const PageRedo& redo, CommitNumber commit, Byline& byline, Time now) {
+void WatchTable::publish(const PageRedo& redo, CommitNumber commit, AuthorLabel& author_label,
+                         Time now) {
   if (topics_.empty()) return;
   advance(now);
   for (const Subject subject :
        {Subject{redo.page}, subject_of(space_[extent_of(redo.page)].file)}) {
     if (Changes* topic = find_in(topics_, subject)) {
-      topic->append(redo, commit, byline.encoded(),
+      topic->append(redo, commit, author_label.encoded(),
                     std::bind_front(&WatchTable::fall_behind, this));
     }
   }

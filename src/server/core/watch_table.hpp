@@ -3,7 +3,7 @@
 #include <queue>
 #include <unordered_map>
 
-#include "core/byline.hpp"
+#include "core/author_label.hpp"
 #include "core/sessions.hpp"
 #include "core/settings.hpp"
 #include "core/space_map.hpp"
@@ -29,7 +29,7 @@ class WatchTable {
   void remove_all(SessionId session);
 
   // Takes in one page of a commit that is becoming visible.
-  void publish(const PageRedo& redo, CommitNumber commit, Byline& byline, Time now);
+  void publish(const PageRedo& redo, CommitNumber commit, AuthorLabel& author_label, Time now);
   // Posts what the session has yet to hear, if anything.
   void send_news(SessionId session);
   void on_timer(Time now);
@@ -76,7 +76,7 @@ class WatchTable {
   };
 
   // Says whether there is room, for which greedier sessions' watches may lapse.
-  [[nodiscard]] bool make_room(const Watcher& asker, std::size_t weight);
+  [[nodiscard]] bool make_room(const Watcher& requester, std::size_t weight);
   void lapse(Session& session, Key key);
   void advance(Time now);
   // Starts the watch's counts afresh if they are of an earlier interval.

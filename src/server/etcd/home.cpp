@@ -7,8 +7,8 @@
 #include <fmt/format.h>
 
 #include "etcd/certificates.hpp"
+#include "files/private_file.hpp"
 #include "folder/member_file.hpp"
-#include "folder/private_file.hpp"
 #include "net/crypto.hpp"
 
 namespace strake::etcd {

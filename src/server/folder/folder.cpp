@@ -5,9 +5,9 @@
 
 #include <fmt/core.h>
 
-#include "folder/account_request.hpp"
-#include "folder/archive_link.hpp"
-#include "folder/archive_state.hpp"
+#include "accounts/account_request.hpp"
+#include "archive/link.hpp"
+#include "archive/state.hpp"
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "folder/inherited_accounts.hpp"

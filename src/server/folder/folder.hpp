@@ -3,8 +3,8 @@
 #include <memory>
 #include <optional>
 
-#include "folder/accounts.hpp"
-#include "folder/private_file.hpp"
+#include "accounts/accounts.hpp"
+#include "files/private_file.hpp"
 #include "net/url.hpp"
 
 namespace strake {

@@ -2,8 +2,8 @@
 
 #include <charconv>
 
+#include "files/private_file.hpp"
 #include "folder/member_file.hpp"
-#include "folder/private_file.hpp"
 
 namespace strake {
 

@@ -1,7 +1,7 @@
 #include "folder/inherited_accounts.hpp"
 
-#include "folder/archive_state.hpp"
-#include "folder/private_file.hpp"
+#include "archive/state.hpp"
+#include "files/private_file.hpp"
 #include "store/state/root.hpp"
 
 namespace strake {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "folder/archive.hpp"
+#include "archive/format.hpp"
 
 namespace strake {
 

@@ -6,8 +6,8 @@
 #include <fmt/core.h>
 #include <boost/asio/ip/address.hpp>
 
+#include "files/slot_file.hpp"
 #include "folder/errors.hpp"
-#include "folder/slot_file.hpp"
 #include "net/crypto.hpp"
 
 namespace strake {

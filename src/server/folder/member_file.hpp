@@ -1,8 +1,8 @@
 #pragma once
 #include <optional>
 
+#include "accounts/accounts.hpp"
 #include "cluster/membership.hpp"
-#include "folder/accounts.hpp"
 #include "net/url.hpp"
 #include "store/directory.hpp"
 

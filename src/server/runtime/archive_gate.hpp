@@ -2,7 +2,7 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "core/premises.hpp"
+#include "core/host_services.hpp"
 #include "store/log_tail.hpp"
 
 namespace strake::server {

@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include "folder/archive_link.hpp"
+#include "archive/link.hpp"
 #include "runtime/archiver.hpp"
 
 namespace strake::server {

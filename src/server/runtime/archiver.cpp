@@ -5,9 +5,9 @@
 #include <fmt/core.h>
 #include <strake/errors.hpp>
 
+#include "archive/fence.hpp"
+#include "archive/link.hpp"
 #include "base/priority.hpp"
-#include "folder/archive_link.hpp"
-#include "folder/archive_reign.hpp"
 #include "folder/errors.hpp"
 #include "net/threads.hpp"
 #include "store/replica/replica.hpp"
@@ -28,7 +28,7 @@ constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
 
 }  // namespace
 
-Archiver::Archiver(Setup setup, Loan<Store> store, ArchiveGate& gate, Alarm& alarm)
+Archiver::Archiver(Setup setup, RevocableRef<Store> store, ArchiveGate& gate, Alarm& alarm)
     : setup_(std::move(setup)),
       store_(std::move(store)),
       gate_(gate),
@@ -313,7 +313,8 @@ std::optional<std::string> Archiver::try_to_save() {
 }
 
 ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder,
-                               const Loan<Store>& store, ArchiveGate& gate, Alarm& alarm, Use use)
+                               const RevocableRef<Store>& store, ArchiveGate& gate, Alarm& alarm,
+                               Use use)
     : archiver_(
           {.archive = fs::absolute(archive),
            .database = folder.directory(),

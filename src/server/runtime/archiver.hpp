@@ -1,14 +1,14 @@
 #pragma once
 #include <thread>
 
+#include "archive/passed_files.hpp"
+#include "archive/state.hpp"
+#include "archive/survey.hpp"
+#include "archive/writer.hpp"
 #include "base/alarm.hpp"
-#include "folder/archive_passed.hpp"
-#include "folder/archive_state.hpp"
-#include "folder/archive_survey.hpp"
-#include "folder/archive_writer.hpp"
 #include "folder/folder.hpp"
 #include "runtime/archive_gate.hpp"
-#include "runtime/loan.hpp"
+#include "runtime/revocable_ref.hpp"
 
 namespace strake::server {
 
@@ -29,7 +29,7 @@ class Archiver {
     std::optional<Term> reign;                            // For a primary of a cluster.
   };
 
-  Archiver(Setup setup, Loan<Store> store, ArchiveGate& gate, Alarm& alarm);
+  Archiver(Setup setup, RevocableRef<Store> store, ArchiveGate& gate, Alarm& alarm);
 
   // For a thread of its own. Once the gate is closed, it makes one last attempt to copy all that
   // has been forced.
@@ -54,7 +54,7 @@ class Archiver {
   [[nodiscard]] std::optional<std::string> try_to_save();
 
   const Setup setup_;
-  const Loan<Store> store_;
+  const RevocableRef<Store> store_;
   ArchiveGate& gate_;
   Alarm& alarm_;
 
@@ -83,7 +83,8 @@ class ArchiverThread {
   enum class Use : std::uint8_t { serving, succeeding, catching_up };
 
   ArchiverThread(const std::filesystem::path& archive, const Folder& folder,
-                 const Loan<Store>& store, ArchiveGate& gate, Alarm& alarm, Use use = Use::serving);
+                 const RevocableRef<Store>& store, ArchiveGate& gate, Alarm& alarm,
+                 Use use = Use::serving);
   ArchiverThread(const ArchiverThread&) = delete;
   ArchiverThread& operator=(const ArchiverThread&) = delete;
   ~ArchiverThread() { finish(); }

@@ -53,17 +53,17 @@ protocol::Key housekeeping_after(const protocol::ClientMessage& message, protoco
 
 }  // namespace
 
-Connection::Connection(std::uint64_t id, Guest guest, ServiceHost& host)
+Connection::Connection(std::uint64_t id, IncomingClient incoming_client, ServiceHost& host)
     : id_(id),
-      peer_(guest.peer),
+      peer_(incoming_client.peer),
       host_(host),
-      guest_(std::move(guest)),
+      incoming_client_(std::move(incoming_client)),
       memory_(host.pool_, id, peer_, [this] {
         ousted_ = true;
         Task::wake();
       }) {
-  std::ignore = guest_->channel->withdraw();
-  guest_->channel->limit_unsent(most_unsent_in_kernel);
+  std::ignore = incoming_client_->channel->withdraw();
+  incoming_client_->channel->limit_unsent(most_unsent_in_kernel);
 }
 
 std::shared_ptr<Connection> Connection::shared() {
@@ -96,14 +96,15 @@ void Connection::dismiss(const protocol::Failure& last_words) {
 
 void Connection::describe(core::HostReport& report) {
   const Latched hold(latch_);
-  if (guest_) report.links[peer_.address] = measure_link(guest_->channel->descriptor());
+  if (incoming_client_)
+    report.links[peer_.address] = measure_link(incoming_client_->channel->descriptor());
 }
 
 void Connection::send(const protocol::ServerFrame& frame) {
   const Latched hold(latch_);
   if (ending_) return;
-  net::Channel& channel = *guest_->channel;
-  if (auto receipt = intake_.receipt(LeaseClock::now(), true)) channel.queue(std::move(*receipt));
+  net::Channel& channel = *incoming_client_->channel;
+  if (auto ack = intake_.ack(LeaseClock::now(), true)) channel.queue(std::move(*ack));
   if (flow_ == Flow::idle) {
     note(channel.send(frame));
   } else {
@@ -143,11 +144,11 @@ void Connection::note(Flow flow) {
 
 bool Connection::backed_up() const {
   const std::size_t most = host_.pool_.tight() ? net::Channel::slice : most_backlog_to_build;
-  return flow_ == Flow::blocked || guest_->channel->backlog() > most;
+  return flow_ == Flow::blocked || incoming_client_->channel->backlog() > most;
 }
 
 void Connection::weigh() {
-  const net::Channel& channel = *guest_->channel;
+  const net::Channel& channel = *incoming_client_->channel;
   const std::size_t coming = channel.arriving() + intake_.memory() + untaken_;
   if (memory_.cover(coming + unbuilt_ + channel.backlog())) return;
   ousted_ = true;
@@ -158,7 +159,7 @@ void Connection::run(Reasons reasons) {
   try {
     if (!std::exchange(watched_, true)) {
       const Latched hold(latch_);
-      watch(guest_->channel->descriptor());
+      watch(incoming_client_->channel->descriptor());
     }
     if (write(reasons) || (reasons & reason::woken) != 0) {
       host_.use_service([this] { respond(); });
@@ -176,7 +177,7 @@ void Connection::run(Reasons reasons) {
   } catch (const std::exception& error) {  // It lacks memory, or cannot watch the socket.
     complain(peer_.address, fmt::format("the server cannot serve it: {}", error.what()));
     const Latched hold(latch_);
-    guest_->channel->close();
+    incoming_client_->channel->close();
     end();
   }
   if (ending_ || ousted_) finish();
@@ -185,11 +186,11 @@ void Connection::run(Reasons reasons) {
 bool Connection::write(Reasons reasons) {
   const Latched hold(latch_);
   if (ending_) return false;
-  if ((reasons & reason::readable) != 0) guest_->channel->note_readable();
+  if ((reasons & reason::readable) != 0) incoming_client_->channel->note_readable();
   if (flow_ == Flow::blocked && (reasons & reason::writable) != 0) {
     note(Flow::more);
   } else if (flow_ == Flow::more && (reasons & reason::spare) != 0) {
-    note(guest_->channel->flush());
+    note(incoming_client_->channel->flush());
     weigh();
   }
   return pages_wait_ && !backed_up() && std::exchange(pages_wait_, false);
@@ -245,7 +246,7 @@ bool Connection::may_take_in() {
   const auto has_room = [this] {
     unbuilt_ = host_.service_.waiting_bytes(*session_);
     const Latched hold(latch_);
-    return unbuilt_ + guest_->channel->backlog() < most_waiting_bytes;
+    return unbuilt_ + incoming_client_->channel->backlog() < most_waiting_bytes;
   };
   if (has_room()) return true;
   held_back_ = true;
@@ -273,10 +274,10 @@ void Connection::exchange_heartbeats() {
     }
     if (disconnected_ && !next_ && !intake_.waiting()) ending_ = true;
     heard = intake_.take_heard();
-    net::Channel& channel = *guest_->channel;
+    net::Channel& channel = *incoming_client_->channel;
     const bool has_room = channel.backlog() < net::Channel::slice;
-    if (auto receipt = has_room ? intake_.receipt(LeaseClock::now(), false) : std::nullopt) {
-      channel.queue(std::move(*receipt));
+    if (auto ack = has_room ? intake_.ack(LeaseClock::now(), false) : std::nullopt) {
+      channel.queue(std::move(*ack));
       if (flow_ == Flow::idle) note(channel.flush());
     }
     weigh();
@@ -286,7 +287,7 @@ void Connection::exchange_heartbeats() {
 
 bool Connection::read_frame() {
   if (!unread_ || disconnected_) return false;
-  net::Channel& channel = *guest_->channel;
+  net::Channel& channel = *incoming_client_->channel;
   try {
     if (auto frame = channel.receive_frame(limits::client_frame)) {
       intake_.add(std::move(*frame), LeaseClock::now());
@@ -313,7 +314,7 @@ void Connection::finish() {
   {
     const Latched hold(latch_);
     ending_ = true;
-    net::Channel& channel = *guest_->channel;
+    net::Channel& channel = *incoming_client_->channel;
     if (ousted_) {
       complain(peer_.address, "the server has no room for more messages on their way");
     } else {
@@ -324,7 +325,7 @@ void Connection::finish() {
       }
     }
     channel.close();
-    guest_.reset();
+    incoming_client_.reset();
     intake_ = {};
     memory_.let_go();
     session.swap(session_);

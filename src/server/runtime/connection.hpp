@@ -3,7 +3,7 @@
 
 #include "base/latch.hpp"
 #include "net/intake.hpp"
-#include "runtime/guest.hpp"
+#include "runtime/incoming_client.hpp"
 #include "runtime/message_pool.hpp"
 #include "runtime/workers.hpp"
 #include "serving/service.hpp"
@@ -22,10 +22,10 @@ class ServiceHost;
 // 3. Frames on their way in or out draw on a pool that all connections share. While that is tight,
 //    it builds one frame at a time. If that runs out, the greediest account's connections end.
 //
-// Heartbeats and their receipts wait for none of that, nor for the core or the disk.
-class Connection final : public Task, public serving::Outlet {
+// Heartbeats and their acks wait for none of that, nor for the core or the disk.
+class Connection final : public Task, public serving::Transport {
  public:
-  Connection(std::uint64_t id, Guest guest, ServiceHost& host);
+  Connection(std::uint64_t id, IncomingClient incoming_client, ServiceHost& host);
 
   // Opens its session. Whatever happens, the host is told to forget it in the end.
   void open(const protocol::Hello& hello, std::size_t seats);
@@ -88,7 +88,7 @@ class Connection final : public Task, public serving::Outlet {
   std::atomic<std::size_t> unbuilt_ = 0;  // What the service keeps for its replies, when last seen.
 
   Latch latch_;
-  std::optional<Guest> guest_ STRAKE_GUARDED_BY(latch_);  // Until it has ended.
+  std::optional<IncomingClient> incoming_client_ STRAKE_GUARDED_BY(latch_);  // Until it has ended.
   std::shared_ptr<serving::Session> session_;  // Changes under the latch, and never during a call.
   net::Intake intake_ STRAKE_GUARDED_BY(latch_);
   MessagePool::Holder memory_ STRAKE_GUARDED_BY(latch_);

@@ -1,5 +1,5 @@
 #pragma once
-#include "core/premises.hpp"
+#include "core/host_services.hpp"
 
 namespace strake::server {
 

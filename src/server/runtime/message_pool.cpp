@@ -18,7 +18,7 @@ bool MessagePool::cover(Holder& holder, std::size_t kept) {
   if (drawn_ <= size_) return true;
 
   std::vector<Holder*> chosen = core::who_gives_way<Holder>(
-      drawing_, {.asker = &holder.peer_,
+      drawing_, {.requester = &holder.peer_,
                  .wanted = wanted,
                  .lacking = drawn_ - size_,
                  .use = [](const Holder& other) { return other.drawn_; }});

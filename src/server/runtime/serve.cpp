@@ -5,7 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <boost/asio/ip/host_name.hpp>
 
-#include "folder/archive_link.hpp"
+#include "archive/link.hpp"
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "folder/inherited_accounts.hpp"
@@ -14,7 +14,7 @@
 #include "net/threads.hpp"
 #include "runtime/archiver.hpp"
 #include "runtime/cluster/serve_member.hpp"
-#include "runtime/door.hpp"
+#include "runtime/listener.hpp"
 #include "runtime/monitor/monitor.hpp"
 #include "runtime/service_host.hpp"
 #include "runtime/sizing.hpp"
@@ -40,7 +40,8 @@ std::size_t raise_file_limit() {
 std::size_t connections_within(std::size_t file_limit) {
   // What the store, the archive and the monitor may open at once as they work.
   constexpr std::size_t working_files = 64;
-  constexpr std::size_t fewest_connections = 32;  // The door keeps half of these for strangers.
+  constexpr std::size_t fewest_connections =
+      32;  // The listener keeps half of these for pending clients.
   const auto open_files = Directory::find("/proc/self/fd");
   const std::size_t own = (open_files ? open_files->list().size() : working_files) + working_files;
   if (file_limit < own + fewest_connections) {
@@ -85,16 +86,16 @@ core::Settings core_settings(const Keys& keys, const StoreOptions& options) {
 
 namespace {
 
-// Every thread but the door's, started and stopped in a safe order.
+// Every thread but the listener's, started and stopped in a safe order.
 class Engine {
  public:
   Engine(const Folder& folder, Store& store, const StoreOptions& options, std::size_t workers,
-         Vitals& vitals, Alarm& alarm)
+         ServerHealth& server_health, Alarm& alarm)
       : workers_(workers, alarm),
         host_(core_settings(folder.keys(), options), pool_bytes(options), store,
-              {workers_, flush_wanted_, vitals, alarm}),
+              {workers_, flush_wanted_, server_health, alarm}),
         store_threads_(store, flush_wanted_, std::bind_front(&ServiceHost::on_forced, &host_),
-                       vitals, alarm) {}
+                       server_health, alarm) {}
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
   // Commits that are in the log are forced and acknowledged before the clients are dismissed.
@@ -178,24 +179,26 @@ void serve(const ServeOptions& options) {
   };
   Alarm alarm(stop);
   {
-    Vitals vitals(folder, disk);
+    ServerHealth server_health(folder, disk);
     std::optional<ArchiverThread> archiver;
-    if (options.archive) archiver.emplace(*options.archive, folder, store, vitals.archive(), alarm);
+    if (options.archive)
+      archiver.emplace(*options.archive, folder, store, server_health.archive(), alarm);
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();
-    Engine engine(folder, store, options.store, workers_within(file_limit), vitals, alarm);
-    Registrar registrar(folder, store, std::move(accounts), engine.host(), vitals, alarm);
+    Engine engine(folder, store, options.store, workers_within(file_limit), server_health, alarm);
+    AccountService account_service(folder, store, std::move(accounts), engine.host(), server_health,
+                                   alarm);
     const Monitor monitor(options.metrics,
                           [&] { return engine.host().status(std::chrono::seconds(3)); });
-    vitals.on_monitor(monitor.address().to_string());
+    server_health.on_monitor(monitor.address().to_string());
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
     std::optional<StopSignals> signals(stop);
     const std::size_t capacity = connections_within(file_limit);
     const protocol::Members none{.generation = generation_of(folder.directory())};
-    Reception reception({.host = &engine.host(),
-                         .registrar = &registrar,
-                         .members = none.generation != 0 ? std::optional(none) : std::nullopt});
-    Door door(context, std::move(acceptor), folder, capacity, reception);
+    Routing routing({.host = &engine.host(),
+                     .account_service = &account_service,
+                     .members = none.generation != 0 ? std::optional(none) : std::nullopt});
+    Listener listener(context, std::move(acceptor), folder, capacity, routing);
     spdlog::info("ready on {} at commit {}, with room for {} connections",
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
                  store.newest().commit(), capacity);

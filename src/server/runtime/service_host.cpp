@@ -18,20 +18,20 @@ constexpr std::size_t few_replies = 4;
 thread_local ServiceHost::Woken* ServiceHost::woken_by_this_thread = nullptr;
 
 ServiceHost::ServiceHost(core::Settings settings, std::size_t pool_bytes, Store& store,
-                         Surroundings around)
+                         Dependencies dependencies)
     : store_(store),
-      workers_(around.workers),
-      flush_wanted_(around.flush_wanted),
-      vitals_(around.vitals),
-      alarm_(around.alarm),
-      mandate_(around.mandate),
+      workers_(dependencies.workers),
+      flush_wanted_(dependencies.flush_wanted),
+      server_health_(dependencies.server_health),
+      alarm_(dependencies.alarm),
+      primary_lease_(dependencies.primary_lease),
       pool_(pool_bytes),
       readers_(store),
       timer_(Timer::start(workers_,
                           [this] { use_service([this] { set_timer(service_.on_timer()); }); })),
-      service_(std::move(settings), store, *this, &vitals_) {
+      service_(std::move(settings), store, *this, &server_health_) {
   timer_->set(LeaseClock::now());
-  vitals_.set_client_reporter([this](core::HostReport& report) {
+  server_health_.set_client_reporter([this](core::HostReport& report) {
     report.worker_waits = workers_.waits();
     for (const auto& [id, connection] : connections()) connection->describe(report);
   });
@@ -49,12 +49,13 @@ ServiceHost::~ServiceHost() {
     emptied_.wait(lock, [this] { return connections_.empty(); });
   }
   readers_.stop();
-  vitals_.set_client_reporter(nullptr);
+  server_health_.set_client_reporter(nullptr);
 }
 
-void ServiceHost::admit(Guest guest, const protocol::Hello& hello, std::size_t seats) {
+void ServiceHost::admit(IncomingClient incoming_client, const protocol::Hello& hello,
+                        std::size_t seats) {
   const std::uint64_t id = ++last_connection_;
-  const auto connection = std::make_shared<Connection>(id, std::move(guest), *this);
+  const auto connection = std::make_shared<Connection>(id, std::move(incoming_client), *this);
   {
     const std::scoped_lock lock(mutex_);
     connections_[id] = connection;
@@ -87,7 +88,7 @@ void ServiceHost::resume() {
 bool ServiceHost::tell_all(const protocol::ServerFrame& frame, Duration pause, Duration longest) {
   const Connections all = connections();
   for (Time due = now(); const auto& [id, connection] : all) {
-    static_cast<serving::Outlet&>(*connection).send(frame);
+    static_cast<serving::Transport&>(*connection).send(frame);
     due += std::min<Duration>(pause, longest / all.size());
     std::this_thread::sleep_for(due - now());
   }
@@ -123,11 +124,11 @@ std::optional<std::string> ServiceHost::status(Duration patience) {
   defer({.kind = serving::Job::Kind::inquiry,
          .run = [this, promise](const auto& /*turn*/) { promise->set_value(service_.report()); }});
   if (report.wait_for(patience) != std::future_status::ready) return std::nullopt;
-  return report.get()->to_json(store_.status(), vitals_.report());
+  return report.get()->to_json(store_.status(), server_health_.report());
 }
 
 void ServiceHost::halt(const std::string& reason) {
-  if (mandate_ != nullptr) return mandate_->on_lost_commit(reason);
+  if (primary_lease_ != nullptr) return primary_lease_->on_lost_commit(reason);
   alarm_.guard([&] { throw Halted(reason); });
 }
 

@@ -3,12 +3,12 @@
 #include <mutex>
 
 #include "base/containers.hpp"
-#include "runtime/guest.hpp"
+#include "runtime/incoming_client.hpp"
 #include "runtime/message_pool.hpp"
 #include "runtime/readers.hpp"
+#include "runtime/server_health.hpp"
 #include "runtime/signal.hpp"
 #include "runtime/timer.hpp"
-#include "runtime/vitals.hpp"
 #include "serving/service.hpp"
 
 namespace strake::server {
@@ -16,9 +16,9 @@ namespace strake::server {
 class Connection;
 
 // A primary's right to serve. Thread-safe.
-class Mandate {
+class PrimaryLease {
  public:
-  virtual ~Mandate() = default;
+  virtual ~PrimaryLease() = default;
   // Whether what has arrived by now may be acted on.
   [[nodiscard]] virtual bool holds() const = 0;
   // There is proof of an acknowledged commit that this server lacks.
@@ -29,24 +29,26 @@ class Mandate {
 // threads for its deferred jobs. Thread-safe.
 class ServiceHost final : private serving::Host {
  public:
-  struct Surroundings {
+  struct Dependencies {
     Workers& workers;
     Signal& flush_wanted;
-    Vitals& vitals;
+    ServerHealth& server_health;
     Alarm& alarm;
-    Mandate* mandate = nullptr;  // For a member of a cluster.
+    PrimaryLease* primary_lease = nullptr;  // For a member of a cluster.
   };
 
   // Messages on their way in or out share a pool of `pool_bytes`.
-  ServiceHost(core::Settings settings, std::size_t pool_bytes, Store& store, Surroundings around);
+  ServiceHost(core::Settings settings, std::size_t pool_bytes, Store& store,
+              Dependencies dependencies);
   ServiceHost(const ServiceHost&) = delete;
   ServiceHost& operator=(const ServiceHost&) = delete;
   // Sends each client what is ready for it and word that the server is stopping, and waits until
   // all are gone.
   ~ServiceHost() override;
 
-  // For a guest whose account the door has checked. There are `seats` for sessions in all.
-  void admit(Guest guest, const protocol::Hello& hello, std::size_t seats);
+  // For an incoming client whose account the listener has checked. There are `seats` for sessions
+  // in all.
+  void admit(IncomingClient incoming_client, const protocol::Hello& hello, std::size_t seats);
   // See Core::change_accounts().
   void change_accounts(AccountRecord record, std::function<void(Admission)> done);
   void on_forced(Forced forced);
@@ -56,7 +58,8 @@ class ServiceHost final : private serving::Host {
   void drain() { draining_ = true; }
   // If not, messages wait until resume().
   [[nodiscard]] bool may_serve() const {
-    return !draining_ && !alarm_.sounded() && (mandate_ == nullptr || mandate_->holds());
+    return !draining_ && !alarm_.sounded() &&
+           (primary_lease_ == nullptr || primary_lease_->holds());
   }
   void resume();
   // To every client, with `pause` after each, or less if all would take longer than `longest`. Says
@@ -102,9 +105,9 @@ class ServiceHost final : private serving::Host {
   Store& store_;
   Workers& workers_;
   Signal& flush_wanted_;
-  Vitals& vitals_;
+  ServerHealth& server_health_;
   Alarm& alarm_;
-  Mandate* const mandate_;
+  PrimaryLease* const primary_lease_;
   MessagePool pool_;
   std::atomic<bool> draining_ = false;
   std::atomic<bool> recalling_ = false;

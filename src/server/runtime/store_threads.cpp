@@ -19,11 +19,11 @@ constexpr std::uint64_t steps_per_report = 64;
 }  // namespace
 
 StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
-                           Vitals& vitals, Alarm& alarm)
+                           ServerHealth& server_health, Alarm& alarm)
     : store_(store),
       flush_wanted_(flush_wanted),
       publish_(std::move(publish)),
-      vitals_(vitals),
+      server_health_(server_health),
       alarm_(alarm) {
   const auto start = [&](const char* name, void (StoreThreads::*job)()) {
     alarm_.guard([&] {

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/alarm.hpp"
+#include "runtime/server_health.hpp"
 #include "runtime/signal.hpp"
-#include "runtime/vitals.hpp"
 #include "store/log_driver.hpp"
 
 namespace strake::server {
@@ -15,7 +15,7 @@ namespace strake::server {
 class StoreThreads final : private LogDriver::Host {
  public:
   StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
-               Vitals& vitals, Alarm& alarm);
+               ServerHealth& server_health, Alarm& alarm);
   StoreThreads(const StoreThreads&) = delete;
   StoreThreads& operator=(const StoreThreads&) = delete;
   // Forces what has been appended, and publishes it, before it returns.
@@ -26,8 +26,10 @@ class StoreThreads final : private LogDriver::Host {
  private:
   Time now() override { return LeaseClock::now(); }
   void publish(Forced forced) override { publish_(std::move(forced)); }
-  void note_force(Duration took) override { vitals_.on_flush(took); }
-  void await_followers(CommitNumber forced) override { vitals_.archive().let_through(forced); }
+  void note_force(Duration took) override { server_health_.on_flush(took); }
+  void await_followers(CommitNumber forced) override {
+    server_health_.archive().let_through(forced);
+  }
 
   void write();
   void index();
@@ -39,7 +41,7 @@ class StoreThreads final : private LogDriver::Host {
   Store& store_;
   Signal& flush_wanted_;
   const std::function<void(Forced)> publish_;
-  Vitals& vitals_;
+  ServerHealth& server_health_;
   Alarm& alarm_;
   Signal index_wanted_;
   LogDriver driver_{store_, *this};

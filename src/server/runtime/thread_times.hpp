@@ -2,7 +2,7 @@
 #include <map>
 #include <vector>
 
-#include "core/premises.hpp"
+#include "core/host_services.hpp"
 
 namespace strake::server {
 

@@ -1,5 +1,5 @@
 #pragma once
-#include "coherence/errand.hpp"
+#include "coherence/pending_reply.hpp"
 #include "store/store.hpp"
 
 namespace strake::serving {

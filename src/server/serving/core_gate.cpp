@@ -155,7 +155,8 @@ void CoreGate::carry_out(const Visit& visit) {
     if (session && session->has_message()) hasten(*session);
     if (session && session.get() != visit.caller) session->wake();
   }
-  if (effects.slow_commit && premises_ != nullptr) premises_->on_slow_commit(*effects.slow_commit);
+  if (effects.slow_commit && host_services_ != nullptr)
+    host_services_->on_slow_commit(*effects.slow_commit);
 }
 
 }  // namespace strake::serving

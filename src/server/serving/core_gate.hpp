@@ -20,8 +20,8 @@ namespace strake::serving {
 //    been sent something that it may have to answer, such as a callback, it gives way no more.
 class CoreGate {
  public:
-  CoreGate(core::Core& core, Host& host, core::Premises* premises)
-      : core_(core), host_(host), premises_(premises), traffic_(core.traffic()) {}
+  CoreGate(core::Core& core, Host& host, core::HostServices* host_services)
+      : core_(core), host_(host), host_services_(host_services), traffic_(core.traffic()) {}
 
   // The core takes in the message, now or soon, and then the session finishes it. It is `awaited`
   // if it may answer a callback.
@@ -84,7 +84,7 @@ class CoreGate {
 
   core::Core& core_ STRAKE_GUARDED_BY(latch_);
   Host& host_;
-  core::Premises* const premises_;
+  core::HostServices* const host_services_;
   core::Traffic& traffic_;
 
   alignas(64) Latch latch_;

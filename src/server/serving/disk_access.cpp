@@ -3,7 +3,7 @@
 #include <exception>
 #include <utility>
 
-#include "core/premises.hpp"
+#include "core/host_services.hpp"
 #include "model/limits.hpp"
 
 namespace strake::serving {
@@ -16,10 +16,10 @@ constexpr std::size_t always_afforded = limits::pages_per_fetch * limits::page;
 
 }  // namespace
 
-void report_failed_read(core::Premises* premises, const Error& error) {
-  if (premises == nullptr) return;
+void report_failed_read(core::HostServices* host_services, const Error& error) {
+  if (host_services == nullptr) return;
   const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
-  corrupt ? premises->on_damage(error.what()) : premises->on_read(error.what());
+  corrupt ? host_services->on_damage(error.what()) : host_services->on_read(error.what());
 }
 
 void DiskAccess::wait_for(const std::function<void()>& read, std::size_t pages) {
@@ -27,11 +27,11 @@ void DiskAccess::wait_for(const std::function<void()>& read, std::size_t pages) 
   const auto attempt = [&] {
     try {
       read();
-      if (premises_ != nullptr) premises_->on_read(std::nullopt);
+      if (host_services_ != nullptr) host_services_->on_read(std::nullopt);
     } catch (const SnapshotExpired&) {
       failure = std::current_exception();
     } catch (const Error& error) {
-      report_failed_read(premises_, error);
+      report_failed_read(host_services_, error);
       failure = std::current_exception();
     }
   };

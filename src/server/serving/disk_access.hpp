@@ -13,14 +13,14 @@ struct ImageRoom {
   std::atomic<std::size_t> taken = 0;
 };
 
-// Has health tell of a read that failed or met damage. There may be no premises.
-void report_failed_read(core::Premises* premises, const Error& error);
+// Has health tell of a read that failed or met damage. There may be no host services.
+void report_failed_read(core::HostServices* host_services, const Error& error);
 
 // One reply's waits for the disk. Each takes its own turn, and counts in health.
 class DiskAccess {
  public:
-  DiskAccess(Host& host, core::Premises* premises, ImageRoom& room, const Job::Turn& turn)
-      : host_(host), premises_(premises), room_(room), turn_(turn), began_(host.now()) {}
+  DiskAccess(Host& host, core::HostServices* host_services, ImageRoom& room, const Job::Turn& turn)
+      : host_(host), host_services_(host_services), room_(room), turn_(turn), began_(host.now()) {}
   DiskAccess(const DiskAccess&) = delete;
   DiskAccess& operator=(const DiskAccess&) = delete;
   ~DiskAccess() { room_.taken -= taken_; }
@@ -32,7 +32,7 @@ class DiskAccess {
 
  private:
   Host& host_;
-  core::Premises* const premises_;
+  core::HostServices* const host_services_;
   ImageRoom& room_;
   const Job::Turn& turn_;
   const Time began_;

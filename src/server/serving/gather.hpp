@@ -1,7 +1,7 @@
 #pragma once
 #include <optional>
 
-#include "coherence/errand.hpp"
+#include "coherence/pending_reply.hpp"
 #include "serving/disk_access.hpp"
 
 namespace strake::serving {

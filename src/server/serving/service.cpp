@@ -26,19 +26,20 @@ void check_limits(const protocol::Fetch& fetch) {
 
 class Service::State {
  public:
-  State(const core::Settings& settings, Store& store, Host& host, core::Premises* premises)
+  State(const core::Settings& settings, Store& store, Host& host, core::HostServices* host_services)
       : copies_(store, settings.tracked_runs, settings.neighbourhood_unrest),
         core_(settings, store, visible_, copies_, host.now()),
-        gate_(core_, host, premises),
+        gate_(core_, host, host_services),
         images_{settings.waiting_image_bytes},
-        around_{store, host, premises, copies_, core_.traffic(), core_.page_limit(), images_} {}
+        dependencies_{store,  host, host_services, copies_, core_.traffic(), core_.page_limit(),
+                      images_} {}
 
-  [[nodiscard]] const Surroundings& around() const { return around_; }
+  [[nodiscard]] const Dependencies& dependencies() const { return dependencies_; }
   [[nodiscard]] CoreGate& gate() { return gate_; }
 
   // N1: this comes before the core makes the state visible.
   void post_notices(const Snapshot& durable) {
-    core_.notifier().post_through(durable.commit(), around_.host.now());
+    core_.notifier().post_through(durable.commit(), dependencies_.host.now());
   }
 
   // N7: anchors, then the core, then evictions. Says whether it needs the core. Throws Violation.
@@ -46,11 +47,11 @@ class Service::State {
     coherence::Holder& holder = session.holder();
     auto* fetch = std::get_if<protocol::Fetch>(&message.request);
     if (fetch != nullptr) check_limits(*fetch);
-    auto arrival = holder.mailbox.arrive(message, around_.host.now());
+    auto arrival = holder.mailbox.arrive(message, dependencies_.host.now());
     if (!arrival) return false;
     if (fetch != nullptr && fetch->aims_at_leaf()) {
       const Snapshot state = visible_.pin();
-      PageSource source(around_.store, state, false, nullptr);
+      PageSource source(dependencies_.store, state, false, nullptr);
       aim_at_leaf(source, *fetch);
     }
     const bool is_ping = std::holds_alternative<protocol::Ping>(message.request);
@@ -75,17 +76,18 @@ class Service::State {
   core::Core core_;
   CoreGate gate_;
   ImageRoom images_;
-  alignas(64) const Surroundings around_;
+  alignas(64) const Dependencies dependencies_;
 };
 
-Service::Service(core::Settings settings, Store& store, Host& host, core::Premises* premises)
-    : state_(std::make_unique<State>(settings, store, host, premises)) {}
+Service::Service(core::Settings settings, Store& store, Host& host,
+                 core::HostServices* host_services)
+    : state_(std::make_unique<State>(settings, store, host, host_services)) {}
 
 Service::~Service() = default;
 
-std::shared_ptr<Session> Service::on_open(std::shared_ptr<Outlet> outlet, core::Peer peer,
+std::shared_ptr<Session> Service::on_open(std::shared_ptr<Transport> transport, core::Peer peer,
                                           const protocol::Hello& hello, std::size_t seats) {
-  auto session = std::make_shared<Session>(state_->around(), outlet);
+  auto session = std::make_shared<Session>(state_->dependencies(), transport);
   std::variant<core::Core::Admitted, protocol::Failure> decision;
   state_->gate().visit(
       [&](core::Core& core, Time now) {
@@ -93,8 +95,8 @@ std::shared_ptr<Session> Service::on_open(std::shared_ptr<Outlet> outlet, core::
       },
       session.get());
   if (const auto* failure = std::get_if<protocol::Failure>(&decision)) {
-    outlet->send(*failure);
-    outlet->close();
+    transport->send(*failure);
+    transport->close();
     return nullptr;
   }
   auto& [welcome, holder] = std::get<core::Core::Admitted>(decision);
@@ -104,7 +106,7 @@ std::shared_ptr<Session> Service::on_open(std::shared_ptr<Outlet> outlet, core::
 }
 
 void Service::on_message(Session& session, protocol::ClientMessage message) {
-  state_->around().traffic.messages_received.fetch_add(1, std::memory_order_relaxed);
+  state_->dependencies().traffic.messages_received.fetch_add(1, std::memory_order_relaxed);
   bool for_core = false;
   try {
     for_core = state_->take(session, message);

@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
+#include "core/host_services.hpp"
 #include "core/peer.hpp"
-#include "core/premises.hpp"
 #include "core/settings.hpp"
 #include "protocol/replies.hpp"
 #include "store/store.hpp"
@@ -21,9 +21,9 @@ class Session;  // Opaque to the host.
 
 // One client's connection. Any thread may call it, but send() and close() come one at a time. No
 // call blocks.
-class Outlet {
+class Transport {
  public:
-  virtual ~Outlet() = default;
+  virtual ~Transport() = default;
   // Encodes, encrypts and writes now, on this thread, as far as the socket takes it.
   virtual void send(const protocol::ServerFrame& frame) = 0;
   // If true, no more pages are built, and the host calls respond() once it has drained. Small
@@ -44,13 +44,13 @@ struct Job {
     fetch,
     scan,     // A bulk fetch, which gives way to all else.
     inquiry,  // A verdict or the status, which must not wait behind a sick page file.
-    chore,
+    reply_maker,
   };
   // Calls `read`, which reads that many pages, when it is its turn at the disk.
   using Turn = std::function<void(const std::function<void()>& read, std::size_t pages)>;
   static void at_once(const std::function<void()>& read, std::size_t /*pages*/) { read(); }
 
-  Kind kind = Kind::chore;
+  Kind kind = Kind::reply_maker;
   // Of a fetch or a scan: the state that it reads, and how many pages it names.
   CommitNumber state = 0;
   std::size_t pages = 0;
@@ -81,20 +81,20 @@ class Host {
 // from any thread at any time, even after on_close(). The first on_timer() is due at once.
 class Service {
  public:
-  Service(core::Settings settings, Store& store, Host& host, core::Premises* premises);
+  Service(core::Settings settings, Store& store, Host& host, core::HostServices* host_services);
   Service(const Service&) = delete;
   Service& operator=(const Service&) = delete;
   ~Service();
 
   // The host has checked the Hello's version and account, and has `seats` for connections in all.
-  // Null if it is refused: the service has then said why, and closed the outlet.
+  // Null if it is refused: the service has then said why, and closed the transport.
   [[nodiscard]] std::shared_ptr<Session> on_open(
-      std::shared_ptr<Outlet> outlet, core::Peer peer, const protocol::Hello& hello,
+      std::shared_ptr<Transport> transport, core::Peer peer, const protocol::Hello& hello,
       std::size_t seats = std::numeric_limits<std::size_t>::max());
   // Runs it to its end on this thread, replies included, unless it needs the core while another
   // thread has that.
   void on_message(Session& session, protocol::ClientMessage message);
-  // Whether on_message() may be called. If not, the outlet hears once it may.
+  // Whether on_message() may be called. If not, the transport hears once it may.
   [[nodiscard]] bool is_ready_for(Session& session);
   // P4: the client was alive, and heard from the server, at `heard`. From the first call on,
   // nothing else renews its lease. It may come at any time, and never waits for the core.
@@ -103,7 +103,7 @@ class Service {
   [[nodiscard]] std::size_t waiting_bytes(Session& session);
   // Sends what the session has waiting.
   void respond(Session& session);
-  // The connection has ended. This may follow Outlet::close().
+  // The connection has ended. This may follow Transport::close().
   void on_close(Session& session);
   // From the log's thread. If another is in the core, that one may acknowledge the commits, before
   // the core hears of anything else.

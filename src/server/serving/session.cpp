@@ -9,8 +9,8 @@
 
 namespace strake::serving {
 
-using coherence::Errand;
 using coherence::Gathering;
+using coherence::PendingReply;
 using protocol::Cause;
 using protocol::Failure;
 
@@ -20,7 +20,7 @@ constexpr Duration redo_outlasts_a_fetch = std::chrono::seconds(2);
 void Session::welcome(std::shared_ptr<coherence::Holder> holder, const protocol::Welcome& welcome) {
   const Latched latched(latch_);
   holder_ = std::move(holder);
-  outlet_->send(welcome);
+  transport_->send(welcome);
 }
 
 bool Session::is_ready() {
@@ -33,43 +33,45 @@ void Session::finish_message(protocol::MessageNumber number,
                              const protocol::Disclosure& disclosure) {
   {
     const Latched latched(latch_);
-    if (!disclosure.evicted.empty()) around_.copies.evict(*holder_, disclosure.evicted);
-    if (disclosure.retains_nothing) around_.copies.demote_all(*holder_);
+    if (!disclosure.evicted.empty()) dependencies_.copies.evict(*holder_, disclosure.evicted);
+    if (disclosure.retains_nothing) dependencies_.copies.demote_all(*holder_);
     seen_ = number;
   }
   if (intake_.exchange(Intake::ready) != Intake::awaited) return;
-  if (const auto outlet = doorbell_.lock()) outlet->resume();
+  if (const auto transport = doorbell_.lock()) transport->resume();
 }
 
 void Session::wake() {
-  if (const auto outlet = doorbell_.lock()) outlet->wake();
+  if (const auto transport = doorbell_.lock()) transport->wake();
 }
 
 void Session::respond() {
-  while (auto errand = next_errand()) run(std::move(*errand));
+  while (auto pending_reply = next_pending_reply()) run(std::move(*pending_reply));
 }
 
-std::optional<Errand> Session::next_errand() {
+std::optional<PendingReply> Session::next_pending_reply() {
   const Latched latched(latch_);
-  if (!outlet_ || !holder_) return std::nullopt;
+  if (!transport_ || !holder_) return std::nullopt;
   coherence::Mailbox& mailbox = holder_->mailbox;
-  const bool congested = errands_ < most_errands && outlet_->congested(errands_);
-  auto [closed, urgent, errand] = mailbox.look(errands_ < most_errands && !congested);
+  const bool congested =
+      pending_replies_ < most_pending_replies && transport_->congested(pending_replies_);
+  auto [closed, urgent, pending_reply] =
+      mailbox.look(pending_replies_ < most_pending_replies && !congested);
   if (closed) {
     auto [last, farewell] = mailbox.take_parting();
     if (last) send(std::move(*last));
-    if (farewell) outlet_->send(*farewell);
-    std::exchange(outlet_, nullptr)->close();
-  } else if (errand) {
-    ++errands_;
+    if (farewell) transport_->send(*farewell);
+    std::exchange(transport_, nullptr)->close();
+  } else if (pending_reply) {
+    ++pending_replies_;
   } else if (auto message = urgent ? mailbox.compose(0) : std::nullopt) {
     if (congested) message->held_back = mailbox.first_waiting();
-    if (!message->notices.changes.empty() && around_.host.now() < redo_until_) {
-      attach_redo(around_.store, with_redo_, nullptr, message->notices.changes);
+    if (!message->notices.changes.empty() && dependencies_.host.now() < redo_until_) {
+      attach_redo(dependencies_.store, with_redo_, nullptr, message->notices.changes);
     }
     send(std::move(*message));
   }
-  return std::move(errand);
+  return std::move(pending_reply);
 }
 
 template <class Make>
@@ -80,48 +82,50 @@ std::invoke_result_t<Make> Session::or_failure(Make make) const try {
 } catch (const Error& error) {
   // A read that failed may succeed next time. One that gave the wrong bytes will not.
   const bool corrupt = dynamic_cast<const Corrupt*>(&error) != nullptr;
-  report_failed_read(around_.premises, error);
+  report_failed_read(dependencies_.host_services, error);
   return Failure{corrupt ? Cause::corrupt : Cause::unavailable, error.what()};
 }
 
-void Session::run(Errand errand) {
-  const Time began = around_.host.now();
-  Job job{.kind = errand.inquiry ? Job::Kind::inquiry : Job::Kind::chore};
-  if (const auto* gathering = std::get_if<Gathering>(&errand.work)) {
-    if (!gathering->fetch.bulk && try_finish(errand, began)) return;
+void Session::run(PendingReply pending_reply) {
+  const Time began = dependencies_.host.now();
+  Job job{.kind = pending_reply.inquiry ? Job::Kind::inquiry : Job::Kind::reply_maker};
+  if (const auto* gathering = std::get_if<Gathering>(&pending_reply.work)) {
+    if (!gathering->fetch.bulk && try_finish(pending_reply, began)) return;
     job = {.kind = gathering->fetch.bulk ? Job::Kind::scan : Job::Kind::fetch,
            .state = gathering->state.commit(),
            .pages = gathering->fetch.pages.size()};
   }
   probe<"reply made on another thread">();
-  job.run = [self = shared_from_this(), errand = std::move(errand), began](const Job::Turn& turn) {
-    if (const auto* chore = std::get_if<coherence::Chore>(&errand.work)) {
-      const Surroundings& around = self->around_;
-      self->finish_errand(
-          errand, self->or_failure([&] { return (*chore)(around.store, around.premises); }));
+  job.run = [self = shared_from_this(), pending_reply = std::move(pending_reply),
+             began](const Job::Turn& turn) {
+    if (const auto* reply_maker = std::get_if<coherence::ReplyMaker>(&pending_reply.work)) {
+      const Dependencies& dependencies = self->dependencies_;
+      self->finish_pending_reply(pending_reply, self->or_failure([&] {
+        return (*reply_maker)(dependencies.store, dependencies.host_services);
+      }));
     } else {
-      self->finish_on_disk(errand, turn, began);
+      self->finish_on_disk(pending_reply, turn, began);
     }
     self->wake();
   };
-  around_.host.defer(std::move(job));
+  dependencies_.host.defer(std::move(job));
 }
 
-bool Session::try_finish(const Errand& errand, Time began) {
-  const auto& gathering = std::get<Gathering>(errand.work);
+bool Session::try_finish(const PendingReply& pending_reply, Time began) {
+  const auto& gathering = std::get<Gathering>(pending_reply.work);
   auto reply = or_failure([&]() -> std::optional<protocol::Reply> {
-    return try_gather(around_.store, gathering, around_.page_limit);
+    return try_gather(dependencies_.store, gathering, dependencies_.page_limit);
   });
   if (!reply) return false;
-  core::Traffic& traffic = around_.traffic;
+  core::Traffic& traffic = dependencies_.traffic;
   (gathering.fetch.bulk ? traffic.fetch_scan : traffic.fetch_memory)
-      .add(around_.host.now() - began);
-  finish_errand(errand, std::move(*reply));
+      .add(dependencies_.host.now() - began);
+  finish_pending_reply(pending_reply, std::move(*reply));
   return true;
 }
 
-void Session::finish_on_disk(const Errand& errand, const Job::Turn& turn, Time began) {
-  const auto& gathering = std::get<Gathering>(errand.work);
+void Session::finish_on_disk(const PendingReply& pending_reply, const Job::Turn& turn, Time began) {
+  const auto& gathering = std::get<Gathering>(pending_reply.work);
   const bool bulk = gathering.fetch.bulk;
   // A backup also checks the stored images of pages that are in memory.
   std::vector<PageId> to_check;
@@ -129,15 +133,16 @@ void Session::finish_on_disk(const Errand& errand, const Job::Turn& turn, Time b
     for (const protocol::PageRequest& request : gathering.fetch.pages) {
       to_check.push_back(request.page);
     }
-  } else if (bulk && try_finish(errand, began)) {
+  } else if (bulk && try_finish(pending_reply, began)) {
     return;
   }
   protocol::Reply reply;
   const auto make_reply = [&](const Job::Turn& each_wait) {
-    DiskAccess disk(around_.host, around_.premises, around_.images, each_wait);
+    DiskAccess disk(dependencies_.host, dependencies_.host_services, dependencies_.images,
+                    each_wait);
     reply = or_failure([&]() -> protocol::Reply {
-      around_.store.check_images(to_check);
-      return gather(around_.store, gathering, around_.page_limit, disk);
+      dependencies_.store.check_images(to_check);
+      return gather(dependencies_.store, gathering, dependencies_.page_limit, disk);
     });
   };
   if (to_check.empty()) {
@@ -145,26 +150,26 @@ void Session::finish_on_disk(const Errand& errand, const Job::Turn& turn, Time b
   } else {  // Each page is either checked or read, so one turn does for both.
     turn([&] { make_reply(Job::at_once); }, to_check.size());
   }
-  core::Traffic& traffic = around_.traffic;
-  (bulk ? traffic.fetch_scan : traffic.fetch_disk).add(around_.host.now() - began);
-  finish_errand(errand, std::move(reply));
+  core::Traffic& traffic = dependencies_.traffic;
+  (bulk ? traffic.fetch_scan : traffic.fetch_disk).add(dependencies_.host.now() - began);
+  finish_pending_reply(pending_reply, std::move(reply));
 }
 
-void Session::finish_errand(const Errand& errand, protocol::Reply reply) {
+void Session::finish_pending_reply(const PendingReply& pending_reply, protocol::Reply reply) {
   const Latched latched(latch_);
-  --errands_;
+  --pending_replies_;
   auto message = holder_->mailbox.compose(1);
   if (!message) return;
   if (auto* pages = std::get_if<protocol::Pages>(&reply)) {
-    const auto& gathering = std::get<Gathering>(errand.work);
+    const auto& gathering = std::get<Gathering>(pending_reply.work);
     track(gathering, *pages);
     if (!gathering.fetch.bulk) {
       with_redo_ = gathering.fetch.with_redo;
-      redo_until_ = around_.host.now() + redo_outlasts_a_fetch;
-      attach_redo(around_.store, with_redo_, &gathering, message->notices.changes);
+      redo_until_ = dependencies_.host.now() + redo_outlasts_a_fetch;
+      attach_redo(dependencies_.store, with_redo_, &gathering, message->notices.changes);
     }
   }
-  message->answers.push_back({errand.request, std::move(reply)});
+  message->answers.push_back({pending_reply.request, std::move(reply)});
   send(std::move(*message));
 }
 
@@ -196,15 +201,15 @@ void Session::track(const Gathering& gathering, protocol::Pages& pages) {
   for (protocol::PageReply& reply : pages.followed) {
     wish(reply, fetch.keep_followed ? protocol::Keep::tracked : protocol::Keep::no);
   }
-  around_.copies.track(*holder_, {wishes.data(), wishes.size()}, gathering.state.commit(),
-                       around_.host.now());
-  around_.traffic.pages_sent.fetch_add(sent, std::memory_order_relaxed);
+  dependencies_.copies.track(*holder_, {wishes.data(), wishes.size()}, gathering.state.commit(),
+                             dependencies_.host.now());
+  dependencies_.traffic.pages_sent.fetch_add(sent, std::memory_order_relaxed);
 }
 
 void Session::send(protocol::ServerMessage message) {
   message.seen = seen_;
-  around_.traffic.messages_sent.fetch_add(1, std::memory_order_relaxed);
-  outlet_->send(std::move(message));
+  dependencies_.traffic.messages_sent.fetch_add(1, std::memory_order_relaxed);
+  transport_->send(std::move(message));
 }
 
 }  // namespace strake::serving

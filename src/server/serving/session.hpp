@@ -10,10 +10,10 @@ struct Traffic;
 namespace strake::serving {
 
 // What every session works with.
-struct Surroundings {
+struct Dependencies {
   Store& store;
   Host& host;
-  core::Premises* premises;
+  core::HostServices* host_services;
   coherence::CopyTable& copies;
   core::Traffic& traffic;
   const std::atomic<PageId>& page_limit;
@@ -26,12 +26,13 @@ struct Surroundings {
 // 2. A message is composed, its pages are tracked and it is sent in one hold of the latch. So a
 //    notice or a recall never overtakes the page that it concerns, nor rides with it (N5).
 // 3. Evictions take effect under the same latch, and only then is their message `seen` (N7, N8).
-// 4. Few errands are under way at a time, and none begins while the connection is congested. Small
+// 4. Few pending replies are under way at a time, and none begins while the connection is
+// congested. Small
 //    replies do not wait for them.
 class Session final : public core::Responder, public std::enable_shared_from_this<Session> {
  public:
-  Session(const Surroundings& around, std::shared_ptr<Outlet> outlet)
-      : around_(around), doorbell_(outlet), outlet_(std::move(outlet)) {}
+  Session(const Dependencies& dependencies, std::shared_ptr<Transport> transport)
+      : dependencies_(dependencies), doorbell_(transport), transport_(std::move(transport)) {}
 
   // Comes before every other call but wake() and respond().
   void welcome(std::shared_ptr<coherence::Holder> holder, const protocol::Welcome& welcome);
@@ -40,7 +41,7 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   // A message is on its way to the core, and no other may be taken until it is finished.
   void begin_message() { intake_ = Intake::busy; }
   [[nodiscard]] bool has_message() const { return intake_ != Intake::ready; }
-  // If not, it tells its outlet when it is.
+  // If not, it tells its transport when it is.
   [[nodiscard]] bool is_ready();
   // The core has done with the message.
   void finish_message(protocol::MessageNumber number, const protocol::Disclosure& disclosure);
@@ -50,30 +51,31 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
  private:
   enum class Intake : std::uint8_t { ready, busy, awaited };
 
-  static constexpr unsigned most_errands = 4;
+  static constexpr unsigned most_pending_replies = 4;
 
-  // Sends what is urgent, unless there is an errand whose reply will soon carry it.
-  [[nodiscard]] std::optional<coherence::Errand> next_errand();
-  void run(coherence::Errand errand);
+  // Sends what is urgent, unless there is a pending reply whose reply will soon carry it.
+  [[nodiscard]] std::optional<coherence::PendingReply> next_pending_reply();
+  void run(coherence::PendingReply pending_reply);
   // Says whether it could, without waiting for the disk.
-  [[nodiscard]] bool try_finish(const coherence::Errand& errand, Time began);
-  void finish_on_disk(const coherence::Errand& errand, const Job::Turn& turn, Time began);
+  [[nodiscard]] bool try_finish(const coherence::PendingReply& pending_reply, Time began);
+  void finish_on_disk(const coherence::PendingReply& pending_reply, const Job::Turn& turn,
+                      Time began);
   // What `make()` gives, or else the failure that it throws.
   template <class Make>
   [[nodiscard]] std::invoke_result_t<Make> or_failure(Make make) const;
-  void finish_errand(const coherence::Errand& errand, protocol::Reply reply);
+  void finish_pending_reply(const coherence::PendingReply& pending_reply, protocol::Reply reply);
   void track(const coherence::Gathering& gathering, protocol::Pages& pages) STRAKE_REQUIRES(latch_);
   void send(protocol::ServerMessage message) STRAKE_REQUIRES(latch_);
 
-  const Surroundings& around_;
-  const std::weak_ptr<Outlet> doorbell_;
+  const Dependencies& dependencies_;
+  const std::weak_ptr<Transport> doorbell_;
   std::shared_ptr<coherence::Holder> holder_;  // Set once, under the latch.
   std::atomic<Intake> intake_ = Intake::ready;
 
   Latch latch_;
-  std::shared_ptr<Outlet> outlet_ STRAKE_GUARDED_BY(latch_);  // Null once it is closed.
+  std::shared_ptr<Transport> transport_ STRAKE_GUARDED_BY(latch_);  // Null once it is closed.
   protocol::MessageNumber seen_ STRAKE_GUARDED_BY(latch_) = 0;
-  unsigned errands_ STRAKE_GUARDED_BY(latch_) = 0;
+  unsigned pending_replies_ STRAKE_GUARDED_BY(latch_) = 0;
   std::vector<PageId> with_redo_ STRAKE_GUARDED_BY(latch_);  // As its last fetch said.
   Time redo_until_ STRAKE_GUARDED_BY(latch_);
 };

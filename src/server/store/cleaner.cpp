@@ -291,12 +291,12 @@ Progress Cleaner::tend_old_versions(bool folding, bool disk_short) {
   const std::uint64_t limit =
       disk_short ? options_.old_version_bytes_when_short() : options_.old_version_bytes;
   // A view can run again, but a backup that did would meet the same limits.
-  const Footprint shelved = contents_.index.shelved();
+  const SpaceUse packed = contents_.index.packed();
   const bool spare_backups = !disk_short && contents_.snapshots->has_backups() &&
-                             shelved.old_memory <= options_.memory_bytes / 4;
-  const std::uint64_t exempt = spare_backups ? shelved.old_memory + shelved.old_disk : 0;
+                             packed.old_memory <= options_.memory_bytes / 4;
+  const std::uint64_t exempt = spare_backups ? packed.old_memory + packed.old_disk : 0;
   const bool within_limits = excess(contents_.old_version_bytes(), exempt) <= limit &&
-                             contents_.index.footprint().old_memory <= options_.memory_bytes / 3;
+                             contents_.index.space_use().old_memory <= options_.memory_bytes / 3;
   // The end of a long snapshot leaves a second's pruning, which must not crowd folding out.
   const bool gently = folding && within_limits && !disk_short;
   const std::size_t earned = prunes_earned_.exchange(0);

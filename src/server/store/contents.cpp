@@ -108,7 +108,7 @@ Snapshot Contents::newest() const {
 }
 
 std::uint64_t Contents::old_version_bytes() const {
-  const Footprint kept = index.footprint();
+  const SpaceUse kept = index.space_use();
   return kept.old_memory + kept.old_disk + kept_log.bytes();
 }
 

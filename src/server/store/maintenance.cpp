@@ -196,7 +196,7 @@ void Maintenance::make_room(Tally& tally) {
   // The reserve is of no use once erasing has no log, and only folding in turn frees that. But what
   // snapshots keep comes back once they end, by compaction.
   const auto fold = [&] { return cleaner_.fold(options_.batch_bytes, Slabs::least_reserve); };
-  if (log_short && contents_.index.footprint().old_disk == 0 && tally.note(with_a_slab(fold)))
+  if (log_short && contents_.index.space_use().old_disk == 0 && tally.note(with_a_slab(fold)))
     return;
   compact(0);
 }
@@ -222,7 +222,8 @@ Progress Maintenance::reserve_state() {
   const bool log_first = space_.state_unreserved() && space_.erasing_short();
   space_.state_full =
       before < wanted && (!checkpoints_.reserve(log_first ? 0 : wanted) || log_first);
-  const bool moved = (space_.state_full || checkpoints_.lodges()) && find_room_for_state();
+  const bool moved =
+      (space_.state_full || checkpoints_.is_in_log_folder()) && find_room_for_state();
   if (moved) space_.state_full = false;  // Until the next step has tried again.
   if (space_.journal_running_out()) reserve_for_changes();
   // On a disk that it shares, the log or the pages may have room to give.
@@ -230,11 +231,12 @@ Progress Maintenance::reserve_state() {
   return moved || checkpoints_.room() > before ? Progress::some : Progress::none;
 }
 
-// For when the journal cannot have all the room that it wants, or lodges. Says whether it gained.
+// For when the journal cannot have all the room that it wants, or is in log folder. Says whether it
+// gained.
 bool Maintenance::find_room_for_state() {
   const std::uint64_t ample = space_.ample_state_room();
   const std::uint64_t free = disk_.free_bytes(state_folder);
-  if (checkpoints_.lodges() && free >= 3 * ample)
+  if (checkpoints_.is_in_log_folder() && free >= 3 * ample)
     return checkpoints_.move(false, ample, from_free_space(disk_), log_);
   if (!space_.state_starved()) return false;
   const std::uint64_t modest = space_.modest_state_room();
@@ -249,8 +251,8 @@ bool Maintenance::find_room_for_state() {
   };
   if (space_.least_state_room() <= segments_.size())
     return checkpoints_.move(true, segments_.size(), from_log, log_);
-  return checkpoints_.lodge_receipts(options_.state_room_bytes / 4, segments_.size(), from_log,
-                                     log_);
+  return checkpoints_.relocate_receipts(options_.state_room_bytes / 4, segments_.size(), from_log,
+                                        log_);
 }
 
 bool Maintenance::hand_over_segment(const std::string& name) {

@@ -39,7 +39,8 @@ struct StoreOptions {
   // and of memory within these bounds.
   std::uint64_t min_tail_bytes = 32 << 20;
   std::uint64_t max_tail_bytes = std::uint64_t{3} << 30;
-  // How much they are slowed before that: see Brake. Zero is for tests whose clock stands still.
+  // How much they are slowed before that: see WriteThrottle. Zero is for tests whose clock stands
+  // still.
   std::chrono::nanoseconds braking_time = std::chrono::seconds(4);
   // The most log that is kept ready for erasing on a full disk: enough for the largest drop_file.
   std::uint64_t erase_log_bytes = 72 << 20;

@@ -4,7 +4,7 @@
 #include "store/contents.hpp"
 #include "store/state/checkpoints.hpp"
 
-// Loads a store's checkpoint, and scans its log once. docs/formats.md has the steps.
+// Loads a store's checkpoint, and scans its log once. docs/internals/formats.md has the steps.
 namespace strake::storage {
 
 struct Replayed {

@@ -263,21 +263,22 @@ void Space::survey(std::uint64_t expendable, const std::function<bool()>& alone)
   reclaimable_ = slabs.dead + expendable;
   const std::uint64_t most_for_log =
       segments_.writable_end() - log_begin + contents_.kept_log.bytes() + free_for_log_;
-  const std::uint64_t current = excess(slabs.live, contents_.index.footprint().old_disk);
+  const std::uint64_t current = excess(slabs.live, contents_.index.space_use().old_disk);
   most_for_log_ = most_for_log;
   most_for_log_and_pages_ = most_for_log + excess(slabs.file, current);
   const std::uint64_t whole =
       round_down(excess(log_.forced(), segments_.begin()), segments_.size());
   left_by_log_ = log_apart_ ? 0 : segments_.spare_bytes() + whole;
-  // A backup's versions reach the shelves only as the backlog is folded, and leave them some time
-  // after it has ended.
-  const std::uint64_t shelved = contents_.index.shelved().old_disk;
-  const std::uint64_t left = left_by_backups_ + excess(shelved_.exchange(shelved), shelved);
+  // A backup's versions reach the packed versions only as the backlog is folded, and leave them
+  // some time after it has ended.
+  const std::uint64_t packed_bytes = contents_.index.packed().old_disk;
+  const std::uint64_t left =
+      left_by_backups_ + excess(packed_.exchange(packed_bytes), packed_bytes);
   left_by_backups_ = std::min(left, excess(slabs.file, slabs.live + slabs.dead + slabs.free));
   if (contents_.snapshots->can_expire_backup()) {
-    kept_for_backups_ = shelved + contents_.backlog.growth();
+    kept_for_backups_ = packed_bytes + contents_.backlog.growth();
   } else {
-    kept_for_backups_ = shelved > 0 && contents_.snapshots->has_released() ? shelved : 0;
+    kept_for_backups_ = packed_bytes > 0 && contents_.snapshots->has_released() ? packed_bytes : 0;
   }
   // Erasing an empty object logs as much as it takes, and the log frames that. A chunk takes over
   // 2 KB, and logs 16 bytes. What is not yet folded counts, since a full disk may keep it so.
@@ -300,7 +301,7 @@ void Space::note_log_lacks_room() {
 }
 
 bool Space::log_in_the_way() const {
-  // The journal and its spare may lie on the log's disk, or lodge there.
+  // The journal and its spare may lie on the log's disk, or relocate there.
   const bool journal_lacks = state_full && !log_can_grow_by(2 * ample_state_room(), 0);
   return scarce && (!log_apart_ || log_lacked_.largest() > 0 || journal_lacks);
 }

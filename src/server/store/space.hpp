@@ -41,8 +41,8 @@ struct Room {
 // 3. The log reaches past the end of its first segment, by the room for erasing and for restarts.
 //
 // So erasing, which adds nothing to 1, can go round the log for as long as 2 holds. What it adds to
-// 2 comes from the log, if need be (see state/lodging.hpp). A database that an older release left
-// on a full disk lacks this room, and gets it as erasing frees some.
+// 2 comes from the log, if need be (see state/relocation.hpp). A database that an older release
+// left on a full disk lacks this room, and gets it as erasing frees some.
 class Space {
  public:
   Space(Disk& disk, const StoreOptions& options, const Contents& contents, const Segments& segments,
@@ -215,8 +215,8 @@ class Space {
   std::atomic<std::uint64_t> most_for_log_ = 0;
   std::atomic<std::uint64_t> most_for_log_and_pages_ = 0;
   std::atomic<std::uint64_t> kept_for_backups_ = 0;
-  std::atomic<std::uint64_t> shelved_ = 0;  // At the last survey.
-  // What has left the shelves, but still lies among live images.
+  std::atomic<std::uint64_t> packed_ = 0;  // At the last survey.
+  // What has left the packed versions, but still lies among live images.
   std::atomic<std::uint64_t> left_by_backups_ = 0;
   // Whether the log's disk and the pages' have such different room that they cannot be one.
   std::atomic<bool> log_apart_ = false;

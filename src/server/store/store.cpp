@@ -6,7 +6,6 @@
 
 #include "base/check.hpp"
 #include "base/probe.hpp"
-#include "store/brake.hpp"
 #include "store/handover.hpp"
 #include "store/id_draw.hpp"
 #include "store/import_pages.hpp"
@@ -17,6 +16,7 @@
 #include "store/replica/replica.hpp"
 #include "store/revision_room.hpp"
 #include "store/verify_pages.hpp"
+#include "store/write_throttle.hpp"
 
 namespace strake {
 
@@ -209,12 +209,13 @@ struct Store::State {
     const bool fits =
         large ? backlog + coming < limit : with_small < limit || only_small < limit / 8;
     if (fits) erasing_from.reset();
-    if (fits && !large && !space.stuck && !brake.allows(only_small, limit, disk.steady_now())) {
+    if (fits && !large && !space.stuck &&
+        !write_throttle.allows(only_small, limit, disk.steady_now())) {
       return Admission::later;
     }
     if ((fits || (space.stuck && may_erase_beyond(backlog + coming, effect))) &&
         log.queued_bytes() < most_groups_queued * options.group_bytes) {
-      if (!large && !space.stuck) brake.charge(bytes);
+      if (!large && !space.stuck) write_throttle.charge(bytes);
       return Admission::granted;
     }
     probe<"commit waits for the store">();
@@ -270,8 +271,8 @@ struct Store::State {
   std::vector<Epoch> epochs;
   CommitNumber appended_commit = 0;
   CommitNumber forced_commit = 0;
-  std::optional<std::uint64_t> erasing_from;  // Guarded by `space.admitting`.
-  Brake brake{options.braking_time};          // Likewise.
+  std::optional<std::uint64_t> erasing_from;           // Guarded by `space.admitting`.
+  WriteThrottle write_throttle{options.braking_time};  // Likewise.
   LogPosition forced = 0;
   LogPosition capped = 0;
   LogPosition indexed = 0;
@@ -454,11 +455,11 @@ bool Store::is_damaged(PageId page) const {
   return state_->contents.index.damage().is_confirmed(page);
 }
 
-Admission Store::vouch_for(const Redo& part, Vouchers& vouchers) {
+Admission Store::check_readable(const Redo& part, PageChecks& page_checks) {
   Admission admission = Admission::granted;
   for (const PageRedo& redo : part.pages()) {
     if (!redo.needs_image) continue;
-    admission = std::max(admission, state_->contents.builder.vouch_for(redo, vouchers));
+    admission = std::max(admission, state_->contents.builder.check_readable(redo, page_checks));
   }
   return admission;
 }
@@ -692,7 +693,7 @@ StoreStatus Store::status() const {
   const State& state = *state_;
   const Root root = state.checkpoints.root();
   const Slabs::Usage slabs = state.contents.file.slabs().usage();
-  const Footprint kept = state.contents.index.footprint();
+  const SpaceUse kept = state.contents.index.space_use();
   const RevisionList revised = revisions();
   return {.log_bytes = state.log.forced() - root.replay.resume.address,
           .checkpoint = root.replay.commit,

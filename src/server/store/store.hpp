@@ -15,7 +15,7 @@
 #include "store/as_member.hpp"
 #include "store/disk_state.hpp"
 #include "store/options.hpp"
-#include "store/vouchers.hpp"
+#include "store/page_checks.hpp"
 
 namespace strake {
 
@@ -181,7 +181,7 @@ class Store {
   [[nodiscard]] bool is_large(std::uint64_t leading_bytes) const;
   // Whether what the part writes could be read. It may have to read a page first, which it leaves
   // to read_for_commits(). So it is best asked early, and again before admit().
-  [[nodiscard]] Admission vouch_for(const Redo& part, Vouchers& vouchers);
+  [[nodiscard]] Admission check_readable(const Redo& part, PageChecks& page_checks);
   // The part's pages that admit() waits to have measured. Any commit to one begins that anew.
   [[nodiscard]] std::vector<PageId> unmeasured(const Redo& part);
   // As far as is known. No I/O.

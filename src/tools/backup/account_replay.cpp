@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "folder/accounts.hpp"
+#include "accounts/accounts.hpp"
 
 namespace strake::backup {
 

@@ -6,9 +6,9 @@
 
 #include <fmt/core.h>
 
-#include "folder/archive_passed.hpp"
-#include "folder/archive_tail.hpp"
-#include "folder/slot_file.hpp"
+#include "archive/passed_files.hpp"
+#include "archive/tail.hpp"
+#include "files/slot_file.hpp"
 
 namespace strake::backup {
 namespace {

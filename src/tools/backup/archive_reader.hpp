@@ -1,5 +1,5 @@
 #pragma once
-#include "folder/archive.hpp"
+#include "archive/format.hpp"
 #include "store/store.hpp"
 
 namespace strake::backup {

@@ -1,7 +1,7 @@
 #pragma once
 #include <chrono>
 
-#include "folder/archive.hpp"
+#include "archive/format.hpp"
 #include "folder/kinds.hpp"
 #include "model/revision.hpp"
 #include "protocol/replies.hpp"

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "folder/archive_link.hpp"
+#include "archive/link.hpp"
 #include "folder/folder.hpp"
 #include "folder/generation.hpp"
 #include "net/crypto.hpp"

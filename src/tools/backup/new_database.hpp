@@ -2,9 +2,9 @@
 #include <atomic>
 #include <thread>
 
+#include "accounts/accounts.hpp"
 #include "backup/new_folder.hpp"
 #include "base/alarm.hpp"
-#include "folder/accounts.hpp"
 #include "store/log_driver.hpp"
 
 namespace strake::backup {

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <set>
 
-#include "folder/record_file.hpp"
+#include "files/record_file.hpp"
 #include "store/posix_disk.hpp"
 
 namespace strake::backup {

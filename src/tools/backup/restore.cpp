@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
+#include "accounts/accounts.hpp"
 #include "backup/later_changes.hpp"
 #include "backup/new_database.hpp"
 #include "backup/page_importer.hpp"
-#include "folder/accounts.hpp"
 #include "folder/errors.hpp"
 #include "model/limits.hpp"
 

@@ -3,9 +3,9 @@
 #include <deque>
 #include <thread>
 
+#include "accounts/accounts.hpp"
 #include "backup/new_folder.hpp"
 #include "engine/page_scan.hpp"
-#include "folder/accounts.hpp"
 
 namespace strake::backup {
 namespace {

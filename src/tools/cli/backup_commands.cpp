@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 #include <strake/errors.hpp>
 
+#include "accounts/accounts.hpp"
 #include "backup/restore.hpp"
 #include "backup/take.hpp"
 #include "backup/verify.hpp"
@@ -13,7 +14,6 @@
 #include "cli/streams.hpp"
 #include "dump/dump.hpp"
 #include "dump/load.hpp"
-#include "folder/accounts.hpp"
 #include "lost/aside.hpp"
 #include "lost/revisions.hpp"
 

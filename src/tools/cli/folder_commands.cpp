@@ -7,7 +7,7 @@
 #include <spdlog/spdlog.h>
 #include <strake/errors.hpp>
 
-#include "cli/account_desk.hpp"
+#include "cli/account_admin.hpp"
 #include "cli/exit_codes.hpp"
 #include "cli/exit_deadline.hpp"
 #include "cli/streams.hpp"
@@ -58,18 +58,18 @@ void print_url(net::Url url, const Folder& folder, const std::optional<std::stri
 
 // A change holds whatever becomes of the archive, since a revocation must not wait for a repair.
 // One that fails may be repeating a command that was killed.
-void change_accounts(const Folder& database, const std::function<void(AccountDesk&)>& change) {
+void change_accounts(const Folder& database, const std::function<void(AccountAdmin&)>& change) {
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
-  AccountDesk desk(database);
+  AccountAdmin admin(database);
   const auto close = [&](std::string_view warning, int code) {
-    desk.close([&](const std::string& why) {
+    admin.close([&](const std::string& why) {
       fmt::print(stderr, "strake: {}: {}\n", warning, printable(why));
       // An archive that hangs must keep out neither the next command nor a server.
       ExitDeadline().set(time_to_close, code);
     });
   };
   try {
-    change(desk);
+    change(admin);
   } catch (const std::exception& error) {
     close("a restore may undo recent changes to the accounts", exit_code_of(error));
     throw;
@@ -135,7 +135,7 @@ void adopt(const std::string& folder, bool new_history) {
 }
 
 void rekey(const std::string& folder) {
-  change_accounts(Folder(folder), [](AccountDesk& desk) { desk.replace_keys(); });
+  change_accounts(Folder(folder), [](AccountAdmin& admin) { admin.replace_keys(); });
   fmt::print(stderr,
              "Replaced the keys. Hand out new URLs from `strake url {} --account NAME`, and take a "
              "new backup.\n",
@@ -146,15 +146,15 @@ void url(const std::string& folder, const std::string& account,
          const std::optional<std::string>& address) {
   const Folder database(folder);
   std::ignore = address_for(database, address);
-  print_url(AccountDesk(database).url(account), database, address);
+  print_url(AccountAdmin(database).url(account), database, address);
 }
 
 void add_user(const std::string& folder, const std::string& account, const std::string& role,
               const std::optional<std::string>& address) {
   const Folder database(folder);
   std::ignore = address_for(database, address);  // A bad one is refused before the change.
-  change_accounts(database, [&](AccountDesk& desk) {
-    print_url(desk.add(account, role_named(role)), database, address);
+  change_accounts(database, [&](AccountAdmin& admin) {
+    print_url(admin.add(account, role_named(role)), database, address);
   });
 }
 
@@ -166,7 +166,7 @@ void list_users(const std::string& folder) {
 }
 
 void revoke_user(const std::string& folder, const std::string& account) {
-  change_accounts(Folder(folder), [&](AccountDesk& desk) { desk.revoke(account); });
+  change_accounts(Folder(folder), [&](AccountAdmin& admin) { admin.revoke(account); });
 }
 
 }  // namespace strake::cli

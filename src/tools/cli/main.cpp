@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
+#include "accounts/accounts.hpp"
 #include "cli/backup_commands.hpp"
 #include "cli/check_out_commands.hpp"
 #include "cli/client_commands.hpp"
@@ -15,7 +16,6 @@
 #include "cli/revision_commands.hpp"
 #include "cli/streams.hpp"
 #include "cli/watch_commands.hpp"
-#include "folder/accounts.hpp"
 #include "heap/ready_memory.hpp"
 #include "net/openssl_use.hpp"
 #include "net/url.hpp"

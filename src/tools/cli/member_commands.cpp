@@ -13,7 +13,7 @@
 #include "folder/kinds.hpp"
 #include "net/crypto.hpp"
 #include "runtime/cluster/overview.hpp"
-#include "runtime/door.hpp"
+#include "runtime/listener.hpp"
 
 namespace strake::cli {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 #include <stdexcept>
 
-#include "folder/account_request.hpp"
+#include "accounts/account_request.hpp"
 #include "net/url.hpp"
 
 namespace strake::cli {

@@ -1,5 +1,5 @@
 #pragma once
-#include "folder/account_request.hpp"
+#include "accounts/account_request.hpp"
 #include "folder/folder.hpp"
 #include "runtime/archive_hooks.hpp"
 #include "store/posix_disk.hpp"

@@ -16,7 +16,7 @@ namespace {
 constexpr Duration for_ever = std::chrono::years(10);
 
 // Keeps the service's frames for the client's thread.
-class LocalOutlet final : public serving::Outlet {
+class LocalTransport final : public serving::Transport {
  public:
   void send(const protocol::ServerFrame& frame) override { frames.push_back(encode(frame)); }
   bool congested(unsigned /*under_way*/) override { return false; }
@@ -49,7 +49,7 @@ class LocalLink final : public client::Link, private serving::Host {
     const std::unique_ptr<std::unique_lock<std::mutex>, Relock> relock(&lock);
     if (!std::exchange(connected_, true)) listener_->on_connected(attempt_);
     run_service();
-    std::deque<Buffer>& frames = outlet_->frames;
+    std::deque<Buffer>& frames = transport_->frames;
     if (frames.empty() && !must_flush_) std::this_thread::sleep_for(std::chrono::milliseconds(1));
     for (; !frames.empty(); frames.pop_front())
       listener_->on_frame(attempt_, frames.front().bytes());
@@ -66,7 +66,7 @@ class LocalLink final : public client::Link, private serving::Host {
         service_.on_message(*session_,
                             decode<protocol::ClientMessage>(to_service_.front().bytes()));
       } else {
-        session_ = service_.on_open(outlet_, {.role = Role::read_write}, {});
+        session_ = service_.on_open(transport_, {.role = Role::read_write}, {});
       }
     }
     must_flush_ = false;
@@ -82,7 +82,7 @@ class LocalLink final : public client::Link, private serving::Host {
 
   backup::NewDatabase& database_;
   serving::Service service_;
-  const std::shared_ptr<LocalOutlet> outlet_ = std::make_shared<LocalOutlet>();
+  const std::shared_ptr<LocalTransport> transport_ = std::make_shared<LocalTransport>();
   std::shared_ptr<serving::Session> session_;
   Listener* listener_ = nullptr;
   Attempt attempt_ = 0;

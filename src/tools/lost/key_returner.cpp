@@ -5,8 +5,8 @@
 #include "api/arguments.hpp"
 #include "api/catalogue.hpp"
 #include "api/index_ids.hpp"
-#include "lost/catalogue_mender.hpp"
-#include "lost/tree_mender.hpp"
+#include "lost/catalogue_repairer.hpp"
+#include "lost/tree_repairer.hpp"
 #include "tree/cursor.hpp"
 #include "tree/editor.hpp"
 
@@ -233,7 +233,7 @@ void return_keys(client::Work& update, const std::vector<Extent>& extents,
                  std::span<const AsidePage> pages, std::vector<Finding>& findings) {
   if (!KeyReturner(update, pages, findings).run()) return;
   // A file or an index may be back without its name.
-  const Wreck sound(update, extents, {});
+  const SalvageView sound(update, extents, {});
   for (std::string& news : mend_catalogue(sound, update, {}, /*names_lost=*/true).news) {
     findings.push_back({Fate::superseded, std::move(news)});
   }

@@ -6,10 +6,10 @@
 #include "api/catalogue.hpp"
 #include "api/chunks.hpp"
 #include "api/staging.hpp"
-#include "lost/catalogue_mender.hpp"
+#include "lost/catalogue_repairer.hpp"
 #include "lost/orphans.hpp"
 #include "lost/passes.hpp"
-#include "lost/tree_mender.hpp"
+#include "lost/tree_repairer.hpp"
 
 namespace strake::lost {
 namespace {
@@ -101,12 +101,12 @@ void confirm_damage(client::Client& client, const Survey& survey) {
 class Eraser {
  public:
   Eraser(client::Work& update, const Survey& survey, const std::set<PageId>& pages)
-      : update_(update), wreck_(update, survey.extents, with_trees(survey, pages)) {
+      : update_(update), salvage_view_(update, survey.extents, with_trees(survey, pages)) {
     std::vector<PageId> damaged;
-    std::ranges::set_intersection(pages, wreck_.damaged(), std::back_inserter(damaged));
+    std::ranges::set_intersection(pages, salvage_view_.damaged(), std::back_inserter(damaged));
     if (survey.chunks && damaged.size() < pages.size()) throw Outdated{};
     if (damaged.empty()) return;
-    if (is_system(wreck_.file_of(damaged.front()))) {
+    if (is_system(salvage_view_.file_of(damaged.front()))) {
       erase_in_system(survey, damaged);
       return;
     }
@@ -137,47 +137,47 @@ class Eraser {
     } else {
       set_aside(page);
     }
-    update_.erase_lost(page, wreck_.page(page));
+    update_.erase_lost(page, salvage_view_.page(page));
   }
 
   // The leaves that now cover the lost keys. The server then notes what users do to them.
   void set_heirs_of_lost_keys_aside() {
-    wreck_.for_each_tree_page([&](PageId id) {
+    salvage_view_.for_each_tree_page([&](PageId id) {
       const Page page = update_.read_page(id);
       const auto leaf = tree::Leaf::parse(id, page.find(tree::header_serial));
       if (!leaf) return;
       const bool changed = update_.own_page(id).find(tree::header_serial).has_value();
-      if (changed || wreck_.damaged().contains(leaf->donor)) set_aside(id);
+      if (changed || salvage_view_.damaged().contains(leaf->donor)) set_aside(id);
     });
   }
 
   void erase_in_system(const Survey& survey, std::span<const PageId> damaged) {
     const bool trees = std::ranges::any_of(
-        damaged, [&](PageId page) { return wreck_.file_of(page) == tree_file; });
+        damaged, [&](PageId page) { return salvage_view_.file_of(page) == tree_file; });
     std::vector<ObjectId> uploads;
     for (const ObjectId id : survey.broken) {
       const bool upload = survey.uploads.contains(id);
       if (erase_if_broken(id, upload) && upload) uploads.push_back(id);
     }
-    TreeMender mender(wreck_, update_);
-    std::vector<TreeMender::Hole> holes;
+    TreeRepairer repairer(salvage_view_, update_);
+    std::vector<TreeRepairer::Hole> holes;
     if (trees) {
-      index_names_ = surviving_keys(wreck_, api::roots::indexes);
-      holes = mender.mend();
+      index_names_ = surviving_keys(salvage_view_, api::roots::indexes);
+      holes = repairer.mend();
     }
     for (const PageId page : damaged) erase_lost(page);
-    mender.recover_bequests();
+    repairer.recover_bequests();
     for (const ObjectId id : uploads) {
       tree::Editor().erase({update_, api::roots::uploads}, api::key_of(fmt::underlying(id)));
     }
     if (trees) {
       const bool files =
-          std::ranges::count(holes, api::roots::file_ids, &TreeMender::Hole::root) > 0;
+          std::ranges::count(holes, api::roots::file_ids, &TreeRepairer::Hole::root) > 0;
       const MendedCatalogue catalogue =
-          mend_catalogue(wreck_, update_, files ? survey.filled : std::set<FileId>(),
-                         mender.may_have_lost_a_name());
+          mend_catalogue(salvage_view_, update_, files ? survey.filled : std::set<FileId>(),
+                         repairer.may_have_lost_a_name());
       for (const auto& hole : holes) name_hole(hole, catalogue);
-      if (mender.may_have_lost_an_index()) {
+      if (repairer.may_have_lost_an_index()) {
         losses_.emplace_back("perhaps all keys of an index whose name is lost");
       }
       std::ranges::copy(catalogue.news, std::back_inserter(losses_));
@@ -193,7 +193,7 @@ class Eraser {
   }
 
   [[nodiscard]] std::string file_title(PageId page) const {
-    return title("file", fmt::underlying(wreck_.file_of(page)), file_names_);
+    return title("file", fmt::underlying(salvage_view_.file_of(page)), file_names_);
   }
 
   [[nodiscard]] std::string tree_title(PageId root, const MendedCatalogue& catalogue) const {
@@ -212,10 +212,10 @@ class Eraser {
         fmt::format("{}: the objects with ids from {} to {}, except {} written since",
                     file_title(page), fmt::underlying(object_id(page, 0)),
                     fmt::underlying(object_id(page, std::numeric_limits<Serial>::max())),
-                    wreck_.page(page).count()));
+                    salvage_view_.page(page).count()));
   }
 
-  void name_hole(const TreeMender::Hole& hole, const MendedCatalogue& catalogue) {
+  void name_hole(const TreeRepairer::Hole& hole, const MendedCatalogue& catalogue) {
     if (hole.root == api::roots::file_ids || hole.root == api::roots::index_ids)
       return;  // Rebuilt.
     const auto bound = [](const std::string& key, const char* otherwise) {
@@ -229,7 +229,7 @@ class Eraser {
     const auto stub = update_.find(id);
     if (!stub && upload) throw Outdated{};
     if (!stub || (!upload && stub->kind != Kind::stub)) return false;
-    if (!is_broken(update_, stub->bytes, wreck_.damaged())) return false;
+    if (!is_broken(update_, stub->bytes, salvage_view_.damaged())) return false;
     const std::string title =
         upload ? "an unfinished upload"
                : fmt::format("{}: object {}", file_title(page_of(id)), fmt::underlying(id));
@@ -241,8 +241,8 @@ class Eraser {
   }
 
   client::Work& update_;
-  const Wreck wreck_;
-  const Names file_names_ = surviving_keys(wreck_, api::roots::files);
+  const SalvageView salvage_view_;
+  const Names file_names_ = surviving_keys(salvage_view_, api::roots::files);
   Names index_names_;
   std::vector<std::string> losses_;
 };

@@ -18,7 +18,7 @@ std::string numbered_lines(const std::string& label, std::size_t size) {
   return text;
 }
 
-// The commit up to which a database's pages hold every change, as in docs/formats.md.
+// The commit up to which a database's pages hold every change, as in docs/internals/formats.md.
 CommitNumber checkpoint_of(const fs::path& folder) {
   CommitNumber commit = 0;
   std::memcpy(&commit, &read_file(folder / "state/root").at(12 + 68), sizeof commit);

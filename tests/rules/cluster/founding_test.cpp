@@ -1,4 +1,4 @@
-// Old disks and the register: the rules F15-F18 in docs/replication.md, and doubts.
+// Old disks and the register: the rules F15-F18 in docs/internals/replication.md, and doubts.
 #include "rules/cluster/stage.hpp"
 
 namespace strake::sim {

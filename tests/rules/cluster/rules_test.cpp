@@ -1,4 +1,4 @@
-// The rules of a cluster, F1-F14 in docs/replication.md.
+// The rules of a cluster, F1-F14 in docs/internals/replication.md.
 #include "rules/cluster/stage.hpp"
 
 namespace strake::sim {

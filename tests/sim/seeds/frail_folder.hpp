@@ -2,7 +2,7 @@
 #include <map>
 #include <set>
 
-#include "folder/private_file.hpp"
+#include "files/private_file.hpp"
 #include "sim/scheduler.hpp"
 #include "support/sim_disk.hpp"
 

@@ -127,7 +127,7 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
   Plan plan{.shape = draw_shape(dice)};
   vary_core(dice, plan.server.core);
   vary_store(dice, plan.server.store);
-  plan.server.core.upload_room = plan.server.store.memory_bytes / 8;
+  plan.server.core.large_commit_room = plan.server.store.memory_bytes / 8;
   plan.server.maintainers = dice.between(1, 4);
   vary(dice, plan.server.maintenance_interval, 20ms, 500ms);
   vary(dice, plan.server.thread_latency, 10us, 3ms);

@@ -2,7 +2,7 @@
 
 #include "link/dial.hpp"
 #include "net/threads.hpp"
-#include "tree/janitor.hpp"
+#include "tree/rebalancer.hpp"
 
 namespace strake {
 
@@ -21,7 +21,7 @@ std::shared_ptr<client::Client> api::connect(std::string_view url, Options optio
                                                      .timeout = std::min(options.timeout, longest),
                                                      .addresses = std::move(dialed.addresses),
                                                      .cluster = dialed.cluster});
-  return tree::Janitor::employ(std::move(client), [](std::function<void()> body) {
+  return tree::Rebalancer::employ(std::move(client), [](std::function<void()> body) {
     return net::start_thread("strake-upkeep", std::move(body));
   });
 }

@@ -25,7 +25,7 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
     Overview overview{.name = self_.name, .own_problems = store_.problems()};
     note_lack_of_archive(overview.own_problems);
     if (std::holds_alternative<AskInvitation>(greeting.request)) {
-      overview.invitation = {grounds_.folder.keys(), file()};
+      overview.invitation = {resources_.folder.keys(), file()};
     }
     post([this, overview, request = greeting.request, reply](Time now) mutable {
       if (const auto why = carry_out(request, now)) {
@@ -52,9 +52,9 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
     }
     if (!settled) return reply(unconfirmed(self_.name));
     if (std::holds_alternative<ConfirmAccount>(greeting.request)) return attend();
-    inquiries_.post([this, inquire] { grounds_.alarm.guard(inquire); });
+    inquiries_.post([this, inquire] { resources_.alarm.guard(inquire); });
   };
-  commands_.post([this, admit] { grounds_.alarm.guard(admit); });
+  commands_.post([this, admit] { resources_.alarm.guard(admit); });
 }
 
 // Every revocation is in the logs of all members but one at most, so of any two, one knows of it.
@@ -65,7 +65,7 @@ std::optional<protocol::Failure> MemberHost::doubt_about(const Greeting& greetin
   net::Url url;
   url.account = greeting.account;
   url.secret = greeting.secret;
-  url.server_key = net::public_key_of(grounds_.folder.keys().tls);
+  url.server_key = net::public_key_of(resources_.folder.keys().tls);
   try {
     Contact(at_members(url, others), time_to_confirm).confirm_account();
     return std::nullopt;
@@ -88,10 +88,9 @@ std::optional<protocol::Failure> MemberHost::refusal_of(const Greeting& greeting
                              self_.name + " has no accounts yet; name its folder instead of a URL"};
   }
   bool allowed = false;
-  std::ignore =
-      Roster(*std::move(accounts)).verify(greeting.account, greeting.secret, [&](Role role) {
-        allowed = role == Role::administrator;
-      });
+  std::ignore = ActiveAccounts(*std::move(accounts))
+                    .verify(greeting.account, greeting.secret,
+                            [&](Role role) { allowed = role == Role::administrator; });
   if (allowed) return std::nullopt;
   return protocol::Failure{Cause::denied,
                            "that needs the URL of one of this cluster's administrators"};
@@ -109,7 +108,7 @@ cluster::Member::Refusal MemberHost::carry_out(const Greeting::Request& request,
   if (std::holds_alternative<Dissolve>(request)) {
     try {
       // This waits for the disk, but nothing else is left to do.
-      MemberFile::retire(grounds_.folder.directory());
+      MemberFile::retire(resources_.folder.directory());
     } catch (const Error& error) {
       return error.what();
     }

@@ -1,8 +1,8 @@
 #pragma once
 #include <variant>
 
+#include "archive/state.hpp"
 #include "cluster/messages.hpp"
-#include "folder/archive_state.hpp"
 #include "folder/member_file.hpp"
 #include "protocol/failure.hpp"
 

@@ -42,32 +42,32 @@ std::optional<CommitNumber> newest_backup_in(const ArchiveState& state) {
 
 }  // namespace
 
-MemberHost::MemberHost(const Grounds& grounds, MemberFile file, Reception& reception, Door& door,
-                       std::function<void()> leave)
-    : grounds_(grounds),
+MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routing& routing,
+                       Listener& listener, std::function<void()> leave)
+    : resources_(resources),
       self_(file.self),
-      secret_(file.secret(grounds.folder.keys())),
+      secret_(file.secret(resources.folder.keys())),
       generation_(file.generation),
       leave_(std::move(leave)),
-      store_(grounds, reception, door, *this),
+      store_(resources, routing, listener, *this),
       file_(std::move(file)),
-      port_(context_, self_, grounds.folder.keys().tls, secret_,
+      port_(context_, self_, resources.folder.keys().tls, secret_,
             {std::bind_front(&Links::on_called_by, &links_),
              std::bind_front(&MemberHost::on_command, this)}),
-      links_(context_, self_, net::public_key_of(grounds.folder.keys().tls), secret_,
+      links_(context_, self_, net::public_key_of(resources.folder.keys().tls), secret_,
              {std::bind_front(&MemberHost::on_post, this),
               [this](const cluster::Name& name, bool reached) { port_.send(name, Reach{reached}); },
               [this](const cluster::Name& from) {
                 post([this, from](Time now) { member_->on_link_lost(from, now); });
               }}),
-      keeper_(grounds.folder.directory(), self_, secret_,
+      keeper_(resources.folder.directory(), self_, secret_,
               {[this](const cluster::Voter& voter) {
                  post([=, this](Time now) { member_->on_voter(voter, now); });
                },
                [this](const cluster::Founding& founding, const cluster::Registered& registered) {
                  post([=, this](Time now) { member_->on_register(founding, registered, now); });
                }}),
-      member_(std::make_unique<Member>(cluster::Settings(), file_.membership, grounds.disk,
+      member_(std::make_unique<Member>(cluster::Settings(), file_.membership, resources.disk,
                                        static_cast<Host&>(*this), keeper_, LeaseClock::now())),
       jobs_({"strake-copy", most_job_threads}) {}
 
@@ -80,14 +80,14 @@ void MemberHost::start(std::string metrics_address) {
   set_timer();
   thread_ = net::start_thread("strake-member", [this] {
     set_priority(Priority::urgent);
-    grounds_.alarm.guard([this] { context_.run(); });
+    resources_.alarm.guard([this] { context_.run(); });
   });
 }
 
 void MemberHost::stop() {
   context_.stop();
   thread_ = {};
-  for (JobPool* pool : {&commands_, &inquiries_, &chores_, &jobs_}) pool->stop();
+  for (JobPool* pool : {&commands_, &inquiries_, &background_jobs_, &jobs_}) pool->stop();
   store_.stop();
   member_.reset();
 }
@@ -96,7 +96,7 @@ void MemberHost::finish() {
   const auto newest = store_.finish();
   const auto passed_on = serving_ ? state_with(newest, store_.accounts()) : first_start_;
   if (passed_on && file_.membership.stage == cluster::Stage::alone) {
-    grant_first_start(grounds_.folder.directory(), file_, *passed_on);
+    grant_first_start(resources_.folder.directory(), file_, *passed_on);
   }
 }
 
@@ -144,7 +144,7 @@ void MemberHost::add_to(core::HostReport& report) {
 }
 
 void MemberHost::note_lack_of_archive(std::vector<std::string>& problems) const {
-  if (grounds_.options.archive ||
+  if (resources_.options.archive ||
       LeaseClock::now() >= heard_of_archive_.load() + archive_remembered_for) {
     return;
   }
@@ -182,7 +182,7 @@ void MemberHost::tell(StoreHost::Event event) {
 
 void MemberHost::defer(std::function<void()> job, Event done) {
   jobs_.post([this, job = std::move(job), done = std::move(done)]() mutable {
-    grounds_.alarm.guard([&] {
+    resources_.alarm.guard([&] {
       // What the job holds must be gone before the member hears that the store may be closed.
       std::exchange(job, nullptr)();
       post(std::move(done));
@@ -193,7 +193,7 @@ void MemberHost::defer(std::function<void()> job, Event done) {
 void MemberHost::save(const cluster::Membership& membership) {
   MemberFile next = file();
   next.membership = membership;
-  next.write(grounds_.folder.directory());
+  next.write(resources_.folder.directory());
   const std::scoped_lock lock(mutex_);
   file_ = std::move(next);
 }
@@ -226,17 +226,17 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
       if (is_report) look_round(now);
     });
   } else if (const auto* reach = std::get_if<Reach>(&post)) {
-    heard_[from].reaches_door = reach->reached;
+    heard_[from].reaches_listener = reach->reached;
   } else {
     heard_of_archive_ = LeaseClock::now();
-    chores_.post(
+    background_jobs_.post(
         std::bind_front(&MemberHost::take_archive_state, this, from, std::get<ArchiveState>(post)));
   }
 }
 
 // A former primary may have been told of a backup that its successor has not heard of.
 void MemberHost::take_archive_state(const cluster::Name& from, const ArchiveState& state) {
-  const Directory& folder = grounds_.folder.directory();
+  const Directory& folder = resources_.folder.directory();
   const cluster::Name primary = serving_primary(status()).value_or(cluster::Address()).name;
   try {
     const ArchiveState own = ArchiveState::read(folder, state.history);
@@ -249,9 +249,10 @@ void MemberHost::take_archive_state(const cluster::Name& from, const ArchiveStat
 }
 
 void MemberHost::share_archive_state() {
-  chores_.post([this] {
+  background_jobs_.post([this] {
     try {
-      const auto state = ArchiveState::read(grounds_.folder.directory(), file().membership.history);
+      const auto state =
+          ArchiveState::read(resources_.folder.directory(), file().membership.history);
       post([this, state](Time /*now*/) {
         for (const auto& [name, heard] : heard_) port_.send(name, state);
       });
@@ -286,7 +287,7 @@ void MemberHost::look_round(Time now) {
   direct_clients(status, now);
   judge_reach(now);
   log_obstacle(status, now);
-  if (grounds_.options.archive && now >= share_at_) {
+  if (resources_.options.archive && now >= share_at_) {
     share_at_ = now + sharing_interval;
     share_archive_state();
   }
@@ -303,18 +304,20 @@ void MemberHost::use_first_start(const cluster::Status& status, Time now) {
 }
 
 void MemberHost::direct_clients(const cluster::Status& status, Time now) {
-  protocol::Failure excuse{protocol::Cause::not_primary, obstacle_in(status)};
+  protocol::Failure rejection{protocol::Cause::not_primary, obstacle_in(status)};
   for (const cluster::MemberStatus& member : status.members) {
     const bool takes_clients =
         member.role == cluster::Role::primary || member.role == cluster::Role::opening;
     const auto heard = heard_.find(member.address.name);
     if (member.address == status.primary && takes_clients && status.heir != self_.name &&
         heard != heard_.end() && now < heard->second.time + longest_primary_silence) {
-      excuse.holder = member.address.for_clients;
-      excuse.message = fmt::format("the primary is {}, at {}", member.address.name, excuse.holder);
+      rejection.holder = member.address.for_clients;
+      rejection.message =
+          fmt::format("the primary is {}, at {}", member.address.name, rejection.holder);
     }
   }
-  if (std::exchange(excuse_, excuse.message) != excuse.message) store_.excuse(std::move(excuse));
+  if (std::exchange(excuse_, rejection.message) != rejection.message)
+    store_.rejection(std::move(rejection));
 }
 
 // The other members stand in for the clients. One that fails alone may be at fault itself.
@@ -324,7 +327,7 @@ void MemberHost::judge_reach(Time now) {
   for (const auto& [name, heard] : heard_) {
     if (now > heard.time + reach_counts_for) continue;
     tried = true;
-    reached |= heard.reaches_door;
+    reached |= heard.reaches_listener;
   }
   const bool unreachable = tried && !reached;
   if (std::exchange(unreachable_, unreachable) != unreachable)

@@ -12,8 +12,8 @@ namespace strake::server {
 class MemberHost final : private cluster::Host, private StoreHost::Owner {
  public:
   // `leave` stops the server. Throws CannotListen.
-  MemberHost(const Grounds& grounds, MemberFile file, Reception& reception, Door& door,
-             std::function<void()> leave);
+  MemberHost(const MemberResources& resources, MemberFile file, Routing& routing,
+             Listener& listener, std::function<void()> leave);
   MemberHost(const MemberHost&) = delete;
   MemberHost& operator=(const MemberHost&) = delete;
   // NOLINTNEXTLINE(bugprone-exception-escape): failing here is a crash, which recovery handles.
@@ -33,7 +33,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   using Event = cluster::Host::Event;
   struct Heard {
     Time time;
-    bool reaches_door = true;
+    bool reaches_listener = true;
   };
 
   std::uint64_t random() override;
@@ -85,7 +85,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   [[nodiscard]] cluster::Status status() const;
   [[nodiscard]] MemberFile file() const;
 
-  const Grounds& grounds_;
+  const MemberResources& resources_;
   const cluster::Address self_;
   const std::string secret_;
   const std::uint64_t generation_;
@@ -118,7 +118,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   Time share_at_;
 
   JobPool jobs_;
-  JobPool chores_{{"strake-chores"}};
+  JobPool background_jobs_{{"strake-chores"}};
   JobPool commands_{{"strake-commands"}};
   JobPool inquiries_{{"strake-inquiry", 4}};  // These wait for other members' `commands_`.
   std::jthread thread_;

@@ -16,12 +16,13 @@ constexpr auto time_to_leave_archive = std::chrono::milliseconds(300);
 
 // Owns all that an archiver uses, so that one which hangs can outlive the store.
 struct MemberStore::Archiving {
-  Archiving(const Grounds& grounds, Store& lent, Mandate& primary, std::shared_ptr<Vitals> shared)
+  Archiving(const MemberResources& resources, Store& lent, PrimaryLease& primary,
+            std::shared_ptr<ServerHealth> shared)
       : store(lent),
-        mandate(primary),
-        folder(grounds.folder),
-        vitals(std::move(shared)),
-        archiver(grounds.options.archive.value(), folder, store, vitals->archive(), alarm,
+        primary_lease(primary),
+        folder(resources.folder),
+        server_health(std::move(shared)),
+        archiver(resources.options.archive.value(), folder, store, server_health->archive(), alarm,
                  ArchiverThread::Use::succeeding) {}
 
   void report_loss() noexcept {
@@ -29,52 +30,55 @@ struct MemberStore::Archiving {
       try {
         alarm.rethrow_if_sounded();
       } catch (const Error& proof) {
-        mandate->on_lost_commit(proof.what());
+        primary_lease->on_lost_commit(proof.what());
       }
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the reign is over.
     }
   }
 
-  const Loan<Store> store;
-  const Loan<Mandate> mandate;
+  const RevocableRef<Store> store;
+  const RevocableRef<PrimaryLease> primary_lease;
   const Folder folder;
-  const std::shared_ptr<Vitals> vitals;
+  const std::shared_ptr<ServerHealth> server_health;
   Alarm alarm{[this] { report_loss(); }};
   ArchiverThread archiver;
 };
 
-MemberStore::MemberStore(const Grounds& grounds, AsMember how, Vitals::Addition addition)
-    : grounds_(grounds),
-      store_(grounds.disk, fitted(grounds.options.store), how),
-      vitals_(std::make_shared<Vitals>(grounds.folder, grounds.disk, std::move(addition))) {
+MemberStore::MemberStore(const MemberResources& resources, AsMember how,
+                         ServerHealth::Addition addition)
+    : resources_(resources),
+      store_(resources.disk, fitted(resources.options.store), how),
+      server_health_(
+          std::make_shared<ServerHealth>(resources.folder, resources.disk, std::move(addition))) {
   const auto publish = [this](Forced forced) {
-    vitals_->archive().let_through(forced.state.commit());
+    server_health_->archive().let_through(forced.state.commit());
     if (ServiceHost* const served = served_by_) served->on_forced(std::move(forced));
   };
-  threads_ =
-      std::make_unique<StoreThreads>(store_, flush_wanted_, publish, *vitals_, grounds.alarm);
+  threads_ = std::make_unique<StoreThreads>(store_, flush_wanted_, publish, *server_health_,
+                                            resources.alarm);
 }
 
-void MemberStore::serve(Mandate& mandate) {
-  if (grounds_.options.archive) {
-    archiving_ = std::make_shared<Archiving>(grounds_, store_, mandate, vitals_);
+void MemberStore::serve(PrimaryLease& primary_lease) {
+  if (resources_.options.archive) {
+    archiving_ = std::make_shared<Archiving>(resources_, store_, primary_lease, server_health_);
     if (archiving_->alarm.sounded()) return;
   }
-  core::Settings settings = core_settings(grounds_.folder.keys(), grounds_.options.store);
+  core::Settings settings = core_settings(resources_.folder.keys(), resources_.options.store);
   settings.old_leases_ended = true;
-  service_ =
-      std::make_unique<ServiceHost>(std::move(settings), pool_bytes(grounds_.options.store), store_,
-                                    ServiceHost::Surroundings{grounds_.workers, flush_wanted_,
-                                                              *vitals_, grounds_.alarm, &mandate});
+  service_ = std::make_unique<ServiceHost>(
+      std::move(settings), pool_bytes(resources_.options.store), store_,
+      ServiceHost::Dependencies{resources_.workers, flush_wanted_, *server_health_,
+                                resources_.alarm, &primary_lease});
   served_by_ = service_.get();
-  registrar_ = std::make_unique<Registrar>(grounds_.folder, store_, store_.accounts().value(),
-                                           *service_, *vitals_, grounds_.alarm);
+  account_service_ =
+      std::make_unique<AccountService>(resources_.folder, store_, store_.accounts().value(),
+                                       *service_, *server_health_, resources_.alarm);
 }
 
 void MemberStore::leave_archive() {
   if (!archiving_) return;
-  const Loan<Store> lent = archiving_->store;
-  archiving_->mandate.take_back();
+  const RevocableRef<Store> lent = archiving_->store;
+  archiving_->primary_lease.take_back();
   archiving_->archiver.finish();
   const auto left = std::make_shared<std::promise<void>>();
   const auto leaving = left->get_future();
@@ -91,7 +95,7 @@ void MemberStore::leave_archive() {
 
 void MemberStore::stop() {
   if (service_) service_->drain();
-  registrar_.reset();
+  account_service_.reset();
   leave_archive();
   threads_.reset();
   served_by_ = nullptr;

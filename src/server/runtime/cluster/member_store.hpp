@@ -1,6 +1,6 @@
 #pragma once
+#include "runtime/account_service.hpp"
 #include "runtime/archiver.hpp"
-#include "runtime/registrar.hpp"
 #include "runtime/serve.hpp"
 #include "runtime/store_threads.hpp"
 #include "store/as_member.hpp"
@@ -8,7 +8,7 @@
 namespace strake::server {
 
 // What outlives every opening of a member's store.
-struct Grounds {
+struct MemberResources {
   const ServeOptions& options;
   const Folder& folder;
   WatchedDisk& disk;
@@ -21,20 +21,22 @@ struct Grounds {
 class MemberStore {
  public:
   // Recovers. Throws as Store does.
-  MemberStore(const Grounds& grounds, AsMember how, Vitals::Addition addition);
+  MemberStore(const MemberResources& resources, AsMember how, ServerHealth::Addition addition);
   MemberStore(const MemberStore&) = delete;
   MemberStore& operator=(const MemberStore&) = delete;
   ~MemberStore() { stop(); }
 
   [[nodiscard]] Store& store() { return store_; }
-  [[nodiscard]] const std::shared_ptr<Vitals>& vitals() const { return vitals_; }
+  [[nodiscard]] const std::shared_ptr<ServerHealth>& server_health() const {
+    return server_health_;
+  }
   void wake_writer() { flush_wanted_.raise(); }
   void wake_indexer() { threads_->wake_indexer(); }
 
-  void serve(Mandate& mandate);
+  void serve(PrimaryLease& primary_lease);
   // Both are null until then.
   [[nodiscard]] ServiceHost* service() const { return served_by_; }
-  [[nodiscard]] Registrar* registrar() const { return registrar_.get(); }
+  [[nodiscard]] AccountService* account_service() const { return account_service_.get(); }
   // Has the archiver copy the last commits, and leave the archive to the next primary. It waits
   // only for a moment, and then leaves the archiver behind.
   void leave_archive();
@@ -44,15 +46,15 @@ class MemberStore {
  private:
   struct Archiving;
 
-  const Grounds& grounds_;
+  const MemberResources& resources_;
   Store store_;
-  const std::shared_ptr<Vitals> vitals_;
+  const std::shared_ptr<ServerHealth> server_health_;
   std::shared_ptr<Archiving> archiving_;
   Signal flush_wanted_;
   std::unique_ptr<ServiceHost> service_;
   std::atomic<ServiceHost*> served_by_ = nullptr;
   std::unique_ptr<StoreThreads> threads_;
-  std::unique_ptr<Registrar> registrar_;
+  std::unique_ptr<AccountService> account_service_;
 };
 
 }  // namespace strake::server

@@ -14,7 +14,7 @@
 namespace strake::server {
 namespace {
 
-constexpr std::size_t most_door_helpers = 4;
+constexpr std::size_t most_listener_helpers = 4;
 
 void require_no_twin(const Folder& folder, const cluster::Address& self) {
   try {
@@ -53,12 +53,12 @@ void serve_member(const ServeOptions& options, const Folder& folder, Descriptor 
   };
   Alarm alarm(stop);
   Workers workers(workers_within(file_limit), alarm);
-  Reception reception({});
+  Routing routing({});
   const std::size_t capacity = connections_within(file_limit);
-  Door door(context, std::move(acceptor), folder, capacity, reception,
-            std::clamp<std::size_t>(net::cpu_share(), 1, most_door_helpers));
-  const Grounds grounds{options, folder, disk, workers, alarm};
-  MemberHost member(grounds, file, reception, door, stop);
+  Listener listener(context, std::move(acceptor), folder, capacity, routing,
+                    std::clamp<std::size_t>(net::cpu_share(), 1, most_listener_helpers));
+  const MemberResources resources{options, folder, disk, workers, alarm};
+  MemberHost member(resources, file, routing, listener, stop);
   {
     const Monitor monitor(options.metrics, [&] { return member.status_json(); });
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());

@@ -29,15 +29,15 @@ StoreStatus as_standby(StoreStatus status) {
 
 void StoreHost::in_turn(std::function<void()> step) {
   steps_.post([this, step = std::move(step)] {
-    if (!grounds_.alarm.sounded()) grounds_.alarm.guard(step);
+    if (!resources_.alarm.sounded()) resources_.alarm.guard(step);
   });
 }
 
-void StoreHost::at_desk(std::function<void(Reception::State&)> change) {
-  desk_.post([this, change = std::move(change)] {
-    grounds_.alarm.guard([&] {
-      reception_.visit(change);
-      door_.look_again();
+void StoreHost::change_route(std::function<void(Routing::State&)> change) {
+  route_changes_.post([this, change = std::move(change)] {
+    resources_.alarm.guard([&] {
+      routing_.visit(change);
+      listener_.look_again();
     });
   });
 }
@@ -46,7 +46,7 @@ void StoreHost::open(AsMember how) {
   in_turn([this, how] {
     try {
       auto opened =
-          std::make_unique<MemberStore>(grounds_, how, std::bind_front(&Owner::add_to, &owner_));
+          std::make_unique<MemberStore>(resources_, how, std::bind_front(&Owner::add_to, &owner_));
       const std::scoped_lock lock(mutex_);
       open_ = std::move(opened);
     } catch (const std::exception&) {
@@ -86,17 +86,17 @@ void StoreHost::close() {
 void StoreHost::start_serving() {
   in_turn([this] {
     open_->serve(owner_);
-    reception_.visit([this](Reception::State& desk) {
-      desk.host = open_->service();
-      desk.registrar = open_->registrar();
+    routing_.visit([this](Routing::State& route) {
+      route.host = open_->service();
+      route.account_service = open_->account_service();
     });
-    door_.look_again();
+    listener_.look_again();
   });
 }
 
 void StoreHost::resume_serving() {
-  at_desk([](Reception::State& desk) {
-    if (desk.host != nullptr) desk.host->resume();
+  change_route([](Routing::State& route) {
+    if (route.host != nullptr) route.host->resume();
   });
 }
 
@@ -133,11 +133,11 @@ void StoreHost::stop_serving(const std::optional<cluster::Address>& successor) {
 }
 
 void StoreHost::stop_admitting() {
-  reception_.visit([](Reception::State& desk) {
-    desk.host = nullptr;
-    desk.registrar = nullptr;
+  routing_.visit([](Routing::State& route) {
+    route.host = nullptr;
+    route.account_service = nullptr;
   });
-  door_.look_again();
+  listener_.look_again();
 }
 
 void StoreHost::dismiss_clients() {
@@ -147,14 +147,15 @@ void StoreHost::dismiss_clients() {
 }
 
 void StoreHost::list_members(protocol::Members members) {
-  at_desk([members = std::move(members)](Reception::State& desk) {
-    desk.members = members;
-    if (desk.host != nullptr) desk.host->tell_all(members);
+  change_route([members = std::move(members)](Routing::State& route) {
+    route.members = members;
+    if (route.host != nullptr) route.host->tell_all(members);
   });
 }
 
-void StoreHost::excuse(protocol::Failure excuse) {
-  at_desk([excuse = std::move(excuse)](Reception::State& desk) { desk.excuse = excuse; });
+void StoreHost::rejection(protocol::Failure rejection) {
+  change_route(
+      [rejection = std::move(rejection)](Routing::State& route) { route.rejection = rejection; });
 }
 
 std::optional<Accounts> StoreHost::accounts() {
@@ -172,15 +173,15 @@ std::vector<std::string> StoreHost::problems() {
   if (!open_) return {};
   const StoreStatus store = open_->store().status();
   const std::string status = core::Report().to_json(
-      service() != nullptr ? store : as_standby(store), open_->vitals()->what_was_told());
+      service() != nullptr ? store : as_standby(store), open_->server_health()->what_was_told());
   return nlohmann::json::parse(status).at("problems");
 }
 
 void StoreHost::note_backup(CommitNumber commit) {
   std::unique_lock lock(mutex_);
-  const auto vitals = open_ ? open_->vitals() : nullptr;
+  const auto server_health = open_ ? open_->server_health() : nullptr;
   lock.unlock();
-  if (vitals) vitals->on_backup(commit);
+  if (server_health) server_health->on_backup(commit);
 }
 
 std::optional<std::string> StoreHost::status_json() {
@@ -190,8 +191,8 @@ std::optional<std::string> StoreHost::status_json() {
   if (open_) {
     const Store& store = open_->store();
     report.state = {.history = store.history(), .commit = store.newest().commit()};
-    core::HostReport host = open_->vitals()->report();
-    if (grounds_.options.archive)
+    core::HostReport host = open_->server_health()->report();
+    if (resources_.options.archive)
       host.archive = core::HostReport::Archive();  // For the log that it keeps.
     return report.to_json(as_standby(store.status()), host);
   }
@@ -202,7 +203,7 @@ std::optional<std::string> StoreHost::status_json() {
 
 void StoreHost::stop() {
   steps_.stop();
-  desk_.stop();
+  route_changes_.stop();
   dismiss_clients();
   if (open_) open_->stop();
 }

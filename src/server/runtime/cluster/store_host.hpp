@@ -2,7 +2,7 @@
 #include <condition_variable>
 #include "cluster/member.hpp"
 #include "runtime/cluster/member_store.hpp"
-#include "runtime/door.hpp"
+#include "runtime/listener.hpp"
 
 namespace strake::server {
 
@@ -12,14 +12,14 @@ class StoreHost {
  public:
   using Event = std::function<void(cluster::Member& member, Time now)>;
   // How it reaches the member, from any thread.
-  class Owner : public Mandate {
+  class Owner : public PrimaryLease {
    public:
     virtual void tell(Event event) = 0;
     virtual void add_to(core::HostReport& report) = 0;
   };
 
-  StoreHost(const Grounds& grounds, Reception& reception, Door& door, Owner& owner)
-      : grounds_(grounds), reception_(reception), door_(door), owner_(owner) {}
+  StoreHost(const MemberResources& resources, Routing& routing, Listener& listener, Owner& owner)
+      : resources_(resources), routing_(routing), listener_(listener), owner_(owner) {}
 
   // These are for the member's thread.
   void open(AsMember how);
@@ -32,7 +32,7 @@ class StoreHost {
   void stop_serving(const std::optional<cluster::Address>& successor);
   // What clients are told of the cluster, and while this member does not serve.
   void list_members(protocol::Members members);
-  void excuse(protocol::Failure excuse);
+  void rejection(protocol::Failure rejection);
 
   // These are for any thread that may wait. The first gives up a few seconds after the start.
   void await_first_opening();
@@ -52,14 +52,14 @@ class StoreHost {
 
  private:
   void in_turn(std::function<void()> step);
-  void at_desk(std::function<void(Reception::State&)> change);
+  void change_route(std::function<void(Routing::State&)> change);
   void stop_admitting();
   void dismiss_clients();
   [[nodiscard]] ServiceHost* service() const { return open_ ? open_->service() : nullptr; }
 
-  const Grounds& grounds_;
-  Reception& reception_;
-  Door& door_;
+  const MemberResources& resources_;
+  Routing& routing_;
+  Listener& listener_;
   Owner& owner_;
 
   // Guards the next three. Only steps change them, so they read them without it. So does the
@@ -73,7 +73,7 @@ class StoreHost {
 
   JobPool steps_{{"strake-store"}};
   // Clients are sent on even while a step waits for a frozen disk.
-  JobPool desk_{{"strake-desk"}};
+  JobPool route_changes_{{"strake-desk"}};
 };
 
 }  // namespace strake::server

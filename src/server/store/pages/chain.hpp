@@ -52,7 +52,7 @@ struct Version {
 };
 
 // What old versions occupy, cached images aside.
-struct Footprint {
+struct SpaceUse {
   std::uint64_t old_memory = 0;
   std::uint64_t old_disk = 0;
 };
@@ -91,7 +91,7 @@ class Chain {
     return base().location.size() == 0 ||
            std::ranges::any_of(std::span(versions_).subspan(base_), cached);
   }
-  [[nodiscard]] const Footprint& footprint() const { return footprint_; }
+  [[nodiscard]] const SpaceUse& space_use() const { return footprint_; }
   // The newest image is no larger than this, and exactly this large if measured().
   [[nodiscard]] std::uint64_t size_bound() const { return size_ + growth_; }
   [[nodiscard]] bool measured() const { return growth_ == 0; }
@@ -113,7 +113,7 @@ class Chain {
   [[nodiscard]] std::optional<ObjectSet> changed_between(CommitNumber after,
                                                          CommitNumber through) const;
   // The versions that snapshots would be too far from, if the one at `commit` became the base.
-  // A backup's is always too far, since only a stored one can be shelved, and so is a revision's.
+  // A backup's is always too far, since only a stored one can be packed, and so is a revision's.
   // Ascending.
   [[nodiscard]] std::vector<CommitNumber> to_store_before(CommitNumber commit,
                                                           const Snapshots& snapshots,
@@ -148,7 +148,7 @@ class Chain {
   void recount();
 
   std::vector<Version> versions_;
-  Footprint footprint_;
+  SpaceUse footprint_;
   std::uint64_t growth_ = 0;  // The most that the page has grown since it had `size_`.
   std::uint32_t size_;
   std::uint32_t base_ = 0;

@@ -295,12 +295,12 @@ void PageBuilder::postpone_refresh(PageId id) { orders_.order(id, ReadOrders::me
 
 bool PageBuilder::refresh_postponed() {
   const ReadOrders::Batch batch = orders_.begin();
-  const std::map<PageId, Voucher>& pages = batch.pages;
+  const std::map<PageId, PageCheck>& pages = batch.pages;
   if (pages.empty()) return false;
   std::vector<Recipe> recipes;
   std::set<PageId> listed;
   recipes.reserve(pages.size());
-  for (const auto& [id, voucher] : pages) {
+  for (const auto& [id, page_check] : pages) {
     if (index_.damage().has(id)) listed.insert(id);
     recipes.push_back(*newest_recipe(id));
   }
@@ -340,17 +340,17 @@ bool PageBuilder::refresh_postponed() {
   return true;
 }
 
-Admission PageBuilder::vouch_for(const PageRedo& redo, Vouchers& vouchers) {
+Admission PageBuilder::check_readable(const PageRedo& redo, PageChecks& page_checks) {
   const PageId id = redo.page;
   if (index_.in_memory(id)) return Admission::granted;
-  if (vouchers.queue == 0) vouchers.queue = orders_.new_queue();
-  Voucher& voucher = vouchers.of_pages[id];
+  if (page_checks.queue == 0) page_checks.queue = orders_.new_queue();
+  PageCheck& page_check = page_checks.of_pages[id];
   // A page that has been listed since it was read may have rotted, or only have met an outage.
-  if (!voucher || voucher->finding == Finding::replaced ||
-      (voucher->finding == Finding::whole && index_.damage().has(id))) {
-    voucher = orders_.order(id, vouchers.queue, added_to_by(redo));
+  if (!page_check || page_check->finding == Finding::replaced ||
+      (page_check->finding == Finding::whole && index_.damage().has(id))) {
+    page_check = orders_.order(id, page_checks.queue, added_to_by(redo));
   }
-  const Finding finding = voucher->finding;
+  const Finding finding = page_check->finding;
   if (finding == Finding::none_yet || finding == Finding::replaced) return Admission::page_awaited;
   if (finding == Finding::disk_failed) return Admission::disk_failing;
   return finding == Finding::damaged ? Admission::page_damaged : Admission::granted;

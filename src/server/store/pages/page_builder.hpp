@@ -42,7 +42,7 @@ class PageBuilder {
   bool refresh_postponed();
   // Whether the page's newest version is in memory, or has been read whole for this commit and not
   // found damaged since. The read is left for refresh_postponed().
-  [[nodiscard]] Admission vouch_for(const PageRedo& redo, Vouchers& vouchers);
+  [[nodiscard]] Admission check_readable(const PageRedo& redo, PageChecks& page_checks);
 
  private:
   void check_stored(std::span<const ImageAddress> addresses);

@@ -38,21 +38,22 @@ class PageIndex::Access {
       const PageTable& table = index.table_;
       chain_ = shard_.chains.emplace(id, Chain(table.head(id).newest, table.location(id))).first;
     }
-    before_ = chain().footprint();
-    shelved_before_ = {shard_.shelves.memory_bytes(), shard_.shelves.take(id, chain())};
+    before_ = chain().space_use();
+    packed_before_ = {shard_.packed_versions.memory_bytes(),
+                      shard_.packed_versions.take(id, chain())};
   }
   Access(const Access&) = delete;
   Access& operator=(const Access&) = delete;
 
   ~Access() {
-    const Footprint shelved = shelve();
-    const auto& [old_memory, old_disk] = chain().footprint();
-    adjust(index_.old_memory_, before_.old_memory + shelved_before_.old_memory,
-           old_memory + shelved.old_memory);
-    adjust(index_.old_disk_, before_.old_disk + shelved_before_.old_disk,
-           old_disk + shelved.old_disk);
-    adjust(index_.shelved_memory_, shelved_before_.old_memory, shelved.old_memory);
-    adjust(index_.shelved_disk_, shelved_before_.old_disk, shelved.old_disk);
+    const SpaceUse packed = pack();
+    const auto& [old_memory, old_disk] = chain().space_use();
+    adjust(index_.old_memory_, before_.old_memory + packed_before_.old_memory,
+           old_memory + packed.old_memory);
+    adjust(index_.old_disk_, before_.old_disk + packed_before_.old_disk,
+           old_disk + packed.old_disk);
+    adjust(index_.packed_memory_, packed_before_.old_memory, packed.old_memory);
+    adjust(index_.packed_disk_, packed_before_.old_disk, packed.old_disk);
     if (const CommitNumber newest = chain().newest().commit; newest != 0) {
       index_.table_.set_head(id_,
                              PageTable::Head::of(newest, chain().dirty(), chain().size_bound()));
@@ -182,17 +183,17 @@ class PageIndex::Access {
   }
 
  private:
-  // Returns the memory of the shard's shelves, and the disk of this page's versions there.
-  Footprint shelve() {
+  // Returns the memory of the shard's packed versions, and the disk of this page's versions there.
+  SpaceUse pack() {
     std::uint64_t disk = 0;
     if (chain().up_to_base().size() > 1 && index_.snapshots_.has_backups()) {
       for (const Version& version : chain().take_kept_by(index_.snapshots_.backups())) {
-        shard_.shelves.put(id_, version);
+        shard_.packed_versions.put(id_, version);
         disk += version.own_location().size();
       }
     }
-    shard_.shelves.tidy(id_);
-    return {shard_.shelves.memory_bytes(), disk};
+    shard_.packed_versions.tidy(id_);
+    return {shard_.packed_versions.memory_bytes(), disk};
   }
 
   PageIndex& index_;
@@ -200,8 +201,8 @@ class PageIndex::Access {
   Shard& shard_;
   std::unique_lock<std::mutex> lock_;
   decltype(Shard::chains)::iterator chain_;
-  Footprint before_;
-  Footprint shelved_before_;
+  SpaceUse before_;
+  SpaceUse packed_before_;
   std::vector<Version> dropped_;
   std::vector<std::uint64_t> unkept_;  // Places to release.
   bool cache_grew_ = false;
@@ -322,7 +323,7 @@ std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) 
     }
     return version ? std::optional(chain.recipe(id, *version, use)) : std::nullopt;
   };
-  if (as_of < head(id).newest && shard.shelves.has(id)) {
+  if (as_of < head(id).newest && shard.packed_versions.has(id)) {
     lock.unlock();
     return from(Access(*this, id).chain());
   }

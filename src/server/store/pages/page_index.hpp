@@ -6,8 +6,8 @@
 #include "store/pages/damage.hpp"
 #include "store/pages/kept_images.hpp"
 #include "store/pages/memory_budget.hpp"
+#include "store/pages/packed_versions.hpp"
 #include "store/pages/page_table.hpp"
-#include "store/pages/shelves.hpp"
 
 namespace strake::storage {
 
@@ -117,9 +117,9 @@ class PageIndex {
   void settle_kept(const std::function<void(Location)>& count);
   [[nodiscard]] Location restored_location(PageId id) const { return table_.location(id); }
 
-  [[nodiscard]] Footprint footprint() const { return {old_memory_, old_disk_}; }
-  // The part of it that is on the shelves.
-  [[nodiscard]] Footprint shelved() const { return {shelved_memory_, shelved_disk_}; }
+  [[nodiscard]] SpaceUse space_use() const { return {old_memory_, old_disk_}; }
+  // The part of it that is on the packed versions.
+  [[nodiscard]] SpaceUse packed() const { return {packed_memory_, packed_disk_}; }
   [[nodiscard]] std::uint64_t table_bytes() const { return table_.memory_bytes(); }
   [[nodiscard]] std::uint64_t table_extents() const { return table_.extents(); }
   [[nodiscard]] bool has_rows(ExtentIndex extent) const { return table_.has(extent); }
@@ -133,7 +133,7 @@ class PageIndex {
     std::mutex mutex;
     ImageCache cache;  // Outlives the chains, which own its entries.
     boost::unordered_flat_map<PageId, Chain> chains;
-    Shelves shelves;  // What a chain has there is in it only during an Access.
+    PackedVersions packed_versions;  // What a chain has there is in it only during an Access.
     KeptImages kept;
     std::vector<PageId> changed;
     std::int64_t extra_allowance = 0;  // Beyond an equal share. They sum to zero.
@@ -162,8 +162,8 @@ class PageIndex {
   std::atomic<std::uint64_t> backlog_room_ = 0;
   std::atomic<std::uint64_t> old_memory_ = 0;
   std::atomic<std::uint64_t> old_disk_ = 0;
-  std::atomic<std::uint64_t> shelved_memory_ = 0;
-  std::atomic<std::uint64_t> shelved_disk_ = 0;
+  std::atomic<std::uint64_t> packed_memory_ = 0;
+  std::atomic<std::uint64_t> packed_disk_ = 0;
   std::atomic<std::uint64_t> kept_disk_ = 0;
   std::atomic<std::size_t> unswept_shards_ = 0;
 };

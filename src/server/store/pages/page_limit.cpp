@@ -21,7 +21,7 @@ PageLimit::PageLimit(PageIndex& index, PageBuilder& builder, bool importing)
       limit_((importing ? largest_storable : limits::spilled_page) - page_header) {}
 
 std::uint64_t PageLimit::lost_bytes(const PageRedo& redo) const {
-  // Redo that needs the image is refused while that is lost: see PageBuilder::vouch_for().
+  // Redo that needs the image is refused while that is lost: see PageBuilder::check_readable().
   if (redo.needs_image || index_.damage().empty()) return 0;
   std::uint64_t bytes = 0;
   for (const std::uint64_t place : index_.damage().locations(redo.page))

@@ -8,13 +8,13 @@ constexpr unsigned batches_per_queue = 4;
 
 }  // namespace
 
-Voucher ReadOrders::order(PageId id, QueueId queue, const ObjectSet& asked_about) {
+PageCheck ReadOrders::order(PageId id, QueueId queue, const ObjectSet& asked_about) {
   const std::lock_guard lock(mutex_);
   queues_[queue].pages.insert(id);
-  Voucher& voucher = waiting_[id];
-  if (!voucher) voucher = std::make_shared<PageReport>();
-  voucher->asked_about.add(asked_about);
-  return voucher;
+  PageCheck& page_check = waiting_[id];
+  if (!page_check) page_check = std::make_shared<PageReport>();
+  page_check->asked_about.add(asked_about);
+  return page_check;
 }
 
 std::optional<PageId> ReadOrders::take_next(Queue& queue) {
@@ -62,9 +62,9 @@ ReadOrders::Batch ReadOrders::begin() {
 void ReadOrders::end(const Batch& batch) {
   const std::lock_guard lock(mutex_);
   for (const QueueId id : batch.queues) --queues_.at(id).batches;
-  for (const auto& [id, voucher] : batch.pages) {
+  for (const auto& [id, page_check] : batch.pages) {
     reading_.erase(id);
-    if (voucher->finding == Finding::none_yet) voucher->finding = Finding::replaced;
+    if (page_check->finding == Finding::none_yet) page_check->finding = Finding::replaced;
   }
 }
 

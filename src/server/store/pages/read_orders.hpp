@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "store/vouchers.hpp"
+#include "store/page_checks.hpp"
 
 namespace strake::storage {
 
@@ -18,13 +18,13 @@ class ReadOrders {
   static constexpr QueueId measurements = 2;
 
   struct Batch {
-    std::map<PageId, Voucher> pages;
+    std::map<PageId, PageCheck> pages;
     std::set<QueueId> queues;
   };
 
   [[nodiscard]] QueueId new_queue() { return ++last_queue_; }
   // Says what a read that has yet to begin will show.
-  Voucher order(PageId id, QueueId queue, const ObjectSet& asked_about = {});
+  PageCheck order(PageId id, QueueId queue, const ObjectSet& asked_about = {});
   // Each batch is to be ended, once it has been read.
   [[nodiscard]] Batch begin();
   void end(const Batch& batch);
@@ -42,7 +42,7 @@ class ReadOrders {
 
   std::atomic<QueueId> last_queue_ = measurements;
   std::mutex mutex_;  // Guards the rest.
-  std::map<PageId, Voucher> waiting_;
+  std::map<PageId, PageCheck> waiting_;
   std::set<PageId> reading_;
   std::map<QueueId, Queue> queues_;
   QueueId last_turn_ = 0;

@@ -10,7 +10,7 @@ struct OldLog {
   enum class Result : std::uint8_t {
     read,
     reused,     // The log no longer reaches back to there.
-    not_found,  // No group can be read there: this log is damaged, or is not the asker's.
+    not_found,  // No group can be read there: this log is damaged, or is not the requester's.
     ahead,      // It is past the durable point.
   };
   Result result = Result::read;

@@ -112,7 +112,7 @@ void Checkpoints::confirm(std::uint64_t log_end, bool parts_marked, bool member)
   file_.force();  // The last run may have died between growing it and forcing it.
   retire_other_journals(disk_, root_);
   ledger_.receipts().remove_strays();
-  lodges_ = is_lodged(journal_file());
+  is_in_log_folder_ = is_relocated(journal_file());
 }
 
 std::string Checkpoints::journal_file() const {
@@ -136,7 +136,7 @@ void Checkpoints::publish(Root next) {
 
 bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
                         std::size_t receipts_per_file) {
-  while (ledger_.receipts().file(receipts_per_file, receipts_through_, lodges_,
+  while (ledger_.receipts().file(receipts_per_file, receipts_through_, is_in_log_folder_,
                                  from_free_space(disk_))) {
   }
   return write_either(replay, log, draft_is_ready() || has_grown(eighths_when_overgrown));
@@ -196,7 +196,7 @@ bool Checkpoints::write_either(const ReplayPoint& replay, const LogWriter& log, 
   file_.slabs().free(std::exchange(dead_slabs_, {}));
   if (whole) {
     retire_other_journals(disk_, next);
-    lodges_ = is_lodged(journal_file());
+    is_in_log_folder_ = is_relocated(journal_file());
   }
   ledger_.receipts().remove_strays();
   return true;
@@ -222,7 +222,7 @@ bool Checkpoints::reserve(std::uint64_t bytes) {
 }
 
 std::uint64_t Checkpoints::free_bytes() const {
-  return disk_.free_bytes(lodges_ ? Segments::folder : state_folder);
+  return disk_.free_bytes(is_in_log_folder_ ? Segments::folder : state_folder);
 }
 
 void Checkpoints::reserve_for_changes(std::uint64_t bytes) {
@@ -232,15 +232,15 @@ void Checkpoints::reserve_for_changes(std::uint64_t bytes) {
   journal_size_ = journal->size();
 }
 
-bool Checkpoints::move(bool lodge, std::uint64_t bytes, const RoomMaker& make,
+bool Checkpoints::move(bool relocate, std::uint64_t bytes, const RoomMaker& make,
                        const LogWriter& log) {
   const auto suits = [&](const std::string& name) {
     const auto file = disk_.open(name);
-    return file && is_lodged(name) == lodge && file->size() >= bytes;
+    return file && is_relocated(name) == relocate && file->size() >= bytes;
   };
   const auto prepare_spare = [&] {
     const std::string former = present_name(disk_, spare_journal);
-    const std::string spare = lodge ? lodged_name(spare_journal) : spare_journal;
+    const std::string spare = relocate ? relocated_name(spare_journal) : spare_journal;
     if (suits(former)) return true;
     draft_.reset();
     if (!make(spare, bytes)) return false;
@@ -260,8 +260,8 @@ bool Checkpoints::move(bool lodge, std::uint64_t bytes, const RoomMaker& make,
   return moved || room_ > before;
 }
 
-bool Checkpoints::lodge_receipts(std::uint64_t least, std::uint64_t most, const RoomMaker& make,
-                                 const LogWriter& log) {
+bool Checkpoints::relocate_receipts(std::uint64_t least, std::uint64_t most, const RoomMaker& make,
+                                    const LogWriter& log) {
   Receipts& receipts = ledger_.receipts();
   const std::size_t count =
       std::min<std::size_t>(receipts.newest() - receipts.filed_through(), Receipts::fitting(most));
@@ -305,7 +305,7 @@ bool Checkpoints::write_whole_from(std::unique_ptr<Draft> draft, Root& root,
   Root fresh = with_next_journal(root);
   const std::string spare = present_name(disk_, spare_journal);
   const std::string home = journal_name(fresh.journal);
-  const std::string name = is_lodged(spare) ? lodged_name(home) : home;
+  const std::string name = is_relocated(spare) ? relocated_name(home) : home;
   const bool reused = disk_.open(spare) && disk_.rename(spare, name);
   if (!draft || !reused) draft = begin_draft(reused ? disk_.open(name) : disk_.create(name));
   if (!draft) return false;
@@ -329,8 +329,8 @@ bool Checkpoints::write_whole_from(std::unique_ptr<Draft> draft, Root& root,
     retire_other_journals(disk_, root);
     return false;
   }
-  disk_.force_folder(state_folder);  // Even for a lodger, which a stray there would hide.
-  if (is_lodged(name)) force_folder_of(disk_, name);
+  disk_.force_folder(state_folder);  // Even for a relocated file, which a stray there would hide.
+  if (is_relocated(name)) force_folder_of(disk_, name);
   probe<"whole checkpoint">();
   whole_bytes_ = fresh.journal_bytes;
   whole_at_ = disk_.steady_now();

@@ -50,16 +50,17 @@ class Checkpoints {
   // Gives the journal alone room for this much more than it holds, if the disk has that.
   void reserve_for_changes(std::uint64_t bytes);
 
-  // Has both files lodge, or lie in `state`, with at least `bytes` each from `make`. Says whether
-  // it gained anything.
-  bool move(bool lodge, std::uint64_t bytes, const RoomMaker& make, const LogWriter& log);
-  // Moves at least `least` bytes of receipts out of the journal, into a lodger of up to `most`.
-  bool lodge_receipts(std::uint64_t least, std::uint64_t most, const RoomMaker& make,
-                      const LogWriter& log);
+  // Has both files relocate, or lie in `state`, with at least `bytes` each from `make`. Says
+  // whether it gained anything.
+  bool move(bool relocate, std::uint64_t bytes, const RoomMaker& make, const LogWriter& log);
+  // Moves at least `least` bytes of receipts out of the journal, into a relocated file of up to
+  // `most`.
+  bool relocate_receipts(std::uint64_t least, std::uint64_t most, const RoomMaker& make,
+                         const LogWriter& log);
 
   [[nodiscard]] Root root() const;
   // Whether the journal lies in the log's folder.
-  [[nodiscard]] bool lodges() const { return lodges_; }
+  [[nodiscard]] bool is_in_log_folder() const { return is_in_log_folder_; }
   // On the journal's disk.
   [[nodiscard]] std::uint64_t free_bytes() const;
   // The size of the smaller file, once reserve() has been called.
@@ -115,7 +116,7 @@ class Checkpoints {
   CommitNumber revisions_through_ = 0;
   std::size_t epochs_ = 0;
 
-  std::atomic<bool> lodges_ = false;
+  std::atomic<bool> is_in_log_folder_ = false;
   std::atomic<std::uint64_t> room_ = 0;
   std::atomic<std::uint64_t> journal_size_ = 0;
   std::uint64_t whole_bytes_ = 0;  // About the size of the journal's first checkpoint.

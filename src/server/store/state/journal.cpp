@@ -32,7 +32,7 @@ void retire_other_journals(Disk& disk, const Root& root) {
   if (others.empty()) return;
   const std::string largest = std::ranges::max(
       others, {}, [&](const std::string& name) { return open_existing(disk, name)->size(); });
-  const std::string spare = is_lodged(largest) ? lodged_name(spare_journal) : spare_journal;
+  const std::string spare = is_relocated(largest) ? relocated_name(spare_journal) : spare_journal;
   for (const std::string& name : others) {
     if (name == largest) continue;
     disk.remove(name);

@@ -3,7 +3,7 @@
 
 #include "store/pages/page_index.hpp"
 #include "store/state/ledger.hpp"
-#include "store/state/lodging.hpp"
+#include "store/state/relocation.hpp"
 #include "store/state/root.hpp"
 
 // A journal file holds a whole checkpoint, then what each later one changed.

@@ -204,11 +204,11 @@ void Receipts::verify_blocks() {
   }
 }
 
-bool Receipts::file(std::size_t count, CommitNumber through, bool lodge, const RoomMaker& make) {
+bool Receipts::file(std::size_t count, CommitNumber through, bool relocate, const RoomMaker& make) {
   const CommitNumber before = filed_through();
   if (before + count > through) return false;
   const ReceiptFile added{before + 1, before + count};
-  const std::string name = lodge ? lodged_name(name_of(added)) : name_of(added);
+  const std::string name = relocate ? relocated_name(name_of(added)) : name_of(added);
   if (!make(name, blocks_in(added) * block_size)) return false;
 
   std::vector<Receipt> receipts;
@@ -219,7 +219,7 @@ bool Receipts::file(std::size_t count, CommitNumber through, bool lodge, const R
   }
   std::ranges::sort(receipts, {}, transaction_of);
   write_blocks(*open_existing(disk_, name), receipts, salt_ ^ added.first);
-  if (lodge) disk_.force_folder(state_folder);  // A stray that came back there would hide it.
+  if (relocate) disk_.force_folder(state_folder);  // A stray that came back there would hide it.
 
   probe<"commit numbers filed">();
   const std::lock_guard lock(mutex_);

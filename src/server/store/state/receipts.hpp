@@ -3,7 +3,7 @@
 #include <mutex>
 
 #include "store/frame.hpp"
-#include "store/state/lodging.hpp"
+#include "store/state/relocation.hpp"
 
 namespace strake::storage {
 
@@ -64,7 +64,7 @@ class Receipts {
   [[nodiscard]] std::vector<Receipt> make_block(const ReceiptBlock& wanted) const;
 
   // Moves `count` receipts to a file, if there are that many up to `through` and there is room.
-  bool file(std::size_t count, CommitNumber through, bool lodge, const RoomMaker& make);
+  bool file(std::size_t count, CommitNumber through, bool relocate, const RoomMaker& make);
   // How many a file of this size holds.
   [[nodiscard]] static std::size_t fitting(std::uint64_t bytes);
   // Stops using the files that are over a day old.

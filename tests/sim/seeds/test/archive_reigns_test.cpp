@@ -1,9 +1,9 @@
 // One archive, as it passes from a cluster's primary to the next.
 #include <gmock/gmock.h>
 
+#include "archive/fence.hpp"
+#include "archive/writer.hpp"
 #include "backup/archive_reader.hpp"
-#include "folder/archive_reign.hpp"
-#include "folder/archive_writer.hpp"
 #include "operations/excerpts.hpp"
 #include "sim/seeds/frail_folder.hpp"
 

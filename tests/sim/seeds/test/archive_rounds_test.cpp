@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "folder/archive_writer.hpp"
+#include "archive/writer.hpp"
 #include "operations/excerpts.hpp"
 #include "sim/seeds/frail_folder.hpp"
 

@@ -1,0 +1,270 @@
+#include "tree/rebalance.hpp"
+
+#include <array>
+
+#include <strake/errors.hpp>
+
+#include "base/probe.hpp"
+#include "model/limits.hpp"
+#include "tree/merge.hpp"
+#include "tree/reshape.hpp"
+
+namespace strake::tree {
+namespace {
+
+using client::Work;
+
+constexpr std::size_t tasks_per_commit = 64;
+constexpr std::ptrdiff_t many_tasks = 8;
+// Enough for another import to write its keys and commit.
+constexpr Duration longest_splitting_ahead = std::chrono::milliseconds(500);
+constexpr std::uint32_t retries_for_most_patience = 20;
+constexpr std::size_t merges_per_commit = 256;
+// Some 500 short keys.
+constexpr std::size_t widest_scanned = limits::page * 3 / 2;
+
+// A view reads the items, so that the update locks no more than it changes. Were it to lock a
+// whole leaf, it would deadlock with everyone who is adding to it.
+class Round {
+ public:
+  explicit Round(client::Client& client)
+      : view_(client), update_(client, {.label = "index upkeep", .yields = true}) {}
+
+  // When upkeep is behind, many come to the same leaf, and each would read and sort it only to lose
+  // to the first. So they take turns, by a lock that nothing else needs, before their views begin.
+  void await_turn(const RebalanceTask& task) {
+    if (task.crowded == 0) return;
+    // A root's page has no buckets, so those serials are free.
+    std::ignore = update_.find_for_update(object_id(task.root, first_bucket_serial + task.crowded));
+  }
+
+  // Many leaves that have just been split off take two round trips in all, rather than each.
+  void prepare(std::span<const RebalanceTask> tasks) {
+    if (std::ranges::count_if(tasks, &RebalanceTask::is_new) < many_tasks) return;
+    std::vector<ObjectId> headers;
+    for (const RebalanceTask& task : tasks) {
+      const auto leaf = Tree(view_, task.root).likely_leaf(task.key);
+      if (leaf && task.is_new) headers.push_back(object_id(*leaf, header_serial));
+    }
+    view_.prefetch(headers);
+    std::erase_if(headers, [&](ObjectId header) { return donor_in(view_.find(header)) == 0; });
+    update_.prefetch(headers);
+    for (const ObjectId header : headers) std::ignore = update_.find(header);
+  }
+
+  void perform(RebalanceTask task) {
+    const auto [leaf, page] = Tree(view_, task.root).whole_leaf(task.key);
+    Contents contents(view_, leaf, page);
+    const std::vector<Key> cuts = cuts_for(task, leaf, contents.sorted());
+    if (leaf.donor == 0) find_heirs(task.root, leaf, page);
+    const bool may_merge = cuts.empty() && !task.is_new;
+    if (leaf.donor == 0 && cuts.empty()) {
+      if (may_merge) thin_out(task);
+      return;
+    }
+    const ObjectId header = leaf.header();
+    if (Leaf::parse(leaf.page, update_.has_locked(header)
+                                   ? update_.find(header)
+                                   : update_.find_for_update(header)) != leaf) {
+      return next_.push_back(task);  // It has changed since the view began.
+    }
+
+    const Tree tree(update_, task.root);
+    changed_ = true;
+    if (leaf.donor != 0) {
+      const Page donor = view_.read_page(leaf.donor);  // The items point into it.
+      std::vector<Item> left;
+      collect(donor, leaf.bounds, left);
+      drain(tree, leaf, left);
+      if (!cuts.empty() || may_merge) next_.push_back(task);
+    } else {
+      divide(tree, leaf, cuts);
+      for (const Key cut : cuts)
+        next_.push_back({.root = task.root, .key = std::string(cut), .is_new = true});
+    }
+  }
+
+  // Returns the tasks that follow from these.
+  std::vector<RebalanceTask> commit() {
+    if (changed_) update_.commit();
+    return std::move(next_);
+  }
+
+ private:
+  // Keys that are coming beyond the leaf go to a task of their own.
+  std::vector<Key> cuts_for(RebalanceTask& task, const Leaf& leaf, std::span<const Item> items) {
+    if (task.coming.empty()) return choose_cuts(items, task.key);
+    const auto end = std::ranges::partition_point(
+        task.coming, [&](const Item& item) { return leaf.bounds.covers(item.key); });
+    if (end != task.coming.end()) {
+      RebalanceTask& rest = next_.emplace_back(task);
+      rest.key = end->key;
+      rest.coming = {end, task.coming.end()};
+      task.coming = {task.coming.begin(), end};
+    }
+    std::vector<Item> all;
+    std::ranges::set_union(items, task.coming, std::back_inserter(all), {}, &Item::key, &Item::key);
+    return choose_cuts(all, task.coming.back().key);
+  }
+
+  // Adds a task for each leaf whose items are still on this one's page.
+  void find_heirs(PageId root, const Leaf& leaf, const Page& page) {
+    if (leaf.bounds.high.empty()) return;
+    std::vector<Item> strays;
+    collect(page, {leaf.bounds.high, {}}, strays);
+    std::ranges::sort(strays, {}, &Item::key);
+    for (auto next = strays.begin(); next != strays.end();) {
+      next_.push_back({.root = root, .key = std::string(next->key), .is_new = true});
+      const Tree::WholeLeaf heir = Tree(view_, root).whole_leaf(next->key);
+      next = std::partition_point(
+          next, strays.end(), [&](const Item& item) { return heir.leaf.bounds.covers(item.key); });
+    }
+  }
+
+  // What a merge leaves may be thin too, so this also mends what earlier upkeep gave up on.
+  void thin_out(const RebalanceTask& task) {
+    const Tree seen(view_, task.root);
+    if (!can_merge(seen, task.key, {}) || !can_merge(seen, task.key, set_aside())) return;
+    for (; merges_ < merges_per_commit; ++merges_) {
+      if (!merge(Tree(update_, task.root), task.key, set_aside())) return;
+      changed_ = true;
+    }
+    next_.push_back(task);
+  }
+
+  // Lost keys can be put back only into leaves that have kept their bounds since the loss.
+  const Spared& set_aside() {
+    if (set_aside_) return *set_aside_;
+    Spared pages;
+    for (const AsidePage& aside : view_.aside().pages) pages.insert(aside.page);
+    return set_aside_.emplace(std::move(pages));
+  }
+
+  Work view_;
+  Work update_;
+  std::optional<Spared> set_aside_;
+  bool changed_ = false;
+  std::size_t merges_ = 0;
+  std::vector<RebalanceTask> next_;
+};
+
+// Whether a scan of the leaf would lock too many keys.
+bool is_wide(client::Client& client, PageId id) {
+  const Page page = Work(client).read_page(id);
+  const auto leaf = Leaf::parse(id, page.find(header_serial));
+  return leaf && (leaf->donor != 0 || page.size() > widest_scanned);
+}
+
+// The server's queue for a lock that nothing else needs. One who keeps it for longer than the
+// server's longest patience loses only the turn.
+Turn take_turn(client::Client& client, PageId root) {
+  auto turn = std::make_unique<Work>(
+      client, client::Lineage{.label = "index upkeep", .retries = retries_for_most_patience});
+  std::ignore = turn->find_for_update(object_id(root, first_bucket_serial));
+  return Turn(turn.release());
+}
+
+// Whether the leaves of the first and last keys to come can each take `bytes` more by now.
+bool has_room(client::Client& client, const RebalanceTask& task, std::size_t bytes) {
+  if (bytes > spilled_leaf) return false;
+  Work view(client);
+  return std::ranges::all_of(std::array{task.coming.back(), task.coming.front()}, [&](Item item) {
+    return Tree(view, task.root).whole_leaf(item.key).page.size() + bytes <= spilled_leaf;
+  });
+}
+
+// Returns the tasks that follow from these, or nothing if someone is using one of their leaves.
+std::optional<std::vector<RebalanceTask>> perform(client::Client& client,
+                                                  std::span<const RebalanceTask> tasks) {
+  try {
+    Round round(client);
+    round.await_turn(tasks.front());
+    round.prepare(tasks);
+    for (const RebalanceTask& task : tasks) round.perform(task);
+    return round.commit();
+  } catch (const Conflict&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::vector<RebalanceTask> rebalance(client::Client& client,
+                                     std::vector<RebalanceTask> tasks) noexcept {
+  const client::WaitRecord::Hidden hidden;
+  try {
+    std::vector<RebalanceTask> lost;
+    while (!tasks.empty()) {
+      const std::size_t kept = tasks.size() - std::min(tasks.size(), tasks_per_commit);
+      const std::span round = std::span(tasks).subspan(kept);
+      auto next = perform(client, round);
+      if (next) {
+        for (RebalanceTask& task : *next) task.crowded = round.front().crowded;
+      }
+      if (!next) std::ranges::move(round, std::back_inserter(lost));
+      tasks.resize(kept);
+      if (next) std::ranges::move(*next, std::back_inserter(tasks));
+    }
+    std::erase_if(lost, std::mem_fn(&RebalanceTask::recurs));
+    return lost;
+  } catch (const std::exception&) {
+    return {};
+  }
+}
+
+void EndTurn::operator()(Work* turn) const {
+  const client::WaitRecord::Hidden hidden;
+  std::default_delete<Work>()(turn);
+}
+
+std::optional<Turn> split_ahead(client::Client& client, std::vector<RebalanceTask> tasks) try {
+  probe<"leaf split ahead of an import">();
+  const client::WaitRecord::Hidden hidden;
+  Turn turn = take_turn(client, tasks.front().root);
+  std::erase_if(tasks, [&](const RebalanceTask& task) {
+    std::size_t bytes = 0;
+    for (const Item& item : task.coming) bytes += item.footprint();
+    return has_room(client, task, bytes);
+  });
+
+  std::vector<RebalanceTask> left = tasks;
+  Time until = never;
+  for (unsigned tries = 0;; ++tries) {
+    left = rebalance(client, std::move(left));
+    std::erase_if(left, [](const RebalanceTask& task) { return task.coming.empty(); });
+    if (left.empty()) break;
+    until = std::min(until, client.now() + longest_splitting_ahead);
+    if (client.over(until)) return turn;
+    client.back_off(tries);
+  }
+  if (client.timed_out()) return turn;
+  // A leaf that has been divided may still have its heirs' items.
+  if (std::ranges::all_of(tasks,
+                          [&](const RebalanceTask& task) { return has_room(client, task, 0); })) {
+    return std::nullopt;
+  }
+  return turn;
+} catch (const Error&) {
+  return Turn();  // The caller meets the error itself, if it lasts.
+}
+
+std::optional<PageId> tidy_leaf(const Tree& tree, Key key) {
+  Work& work = tree.work();
+  const std::optional<PageId> hint = tree.likely_leaf(key);
+  if (!hint || work.is_view()) return hint;
+  const ObjectId header = object_id(*hint, header_serial);
+  // With the header locked, it knows the leaf's size, and a split may have to give way to it.
+  if (work.has_locked(header) &&
+      (work.page_size(*hint) <= widest_scanned || !work.may_trade(*hint)))
+    return hint;
+  try {
+    if (!is_wide(work.client(), *hint)) return hint;
+    rebalance(work.client(), {{tree.root(), std::string(key)}});
+    Work view(work.client());  // The update keeps the branches as it first saw them.
+    return Tree(view, tree.root()).likely_leaf(key);
+  } catch (const Error&) {
+    return hint;
+  }
+}
+
+}  // namespace strake::tree

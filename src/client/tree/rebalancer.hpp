@@ -1,0 +1,63 @@
+#pragma once
+#include <unistd.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <thread>
+
+#include "tree/rebalance.hpp"
+
+namespace strake::tree {
+
+// Does a connection's tasks on a thread of its own, so that a commit returns without them. The
+// thread exists only while there are some. It comes back to leaves that others were using.
+class Rebalancer {
+ public:
+  using StartThread = std::function<std::jthread(std::function<void()>)>;
+
+  // Gives the client a rebalancer, which ends just before it does.
+  [[nodiscard]] static std::shared_ptr<client::Client> employ(
+      std::unique_ptr<client::Client> client, StartThread start);
+  // Null if the client has none, as in the simulator.
+  [[nodiscard]] static Rebalancer* of(const std::shared_ptr<client::Client>& client);
+
+  Rebalancer(client::Client& client, StartThread start)
+      : client_(client), start_(std::move(start)) {}
+  // Finishes the tasks that it has not tried yet, for a short while.
+  ~Rebalancer();
+
+  // False if it is too far behind or can have no thread or memory. Thread-safe, as is the next.
+  [[nodiscard]] bool take(std::span<const RebalanceTask> tasks) noexcept;
+  // Waits until it has done all its tasks, or has given up on them.
+  void await_rest();
+
+ private:
+  struct Deleter;
+
+  void work();
+  // Waits until some tasks are due, and gives them in groups to try together. None at the end.
+  [[nodiscard]] std::vector<std::vector<RebalanceTask>> next_groups(
+      std::unique_lock<std::mutex>& lock);
+
+  client::Client& client_;
+  const StartThread start_;
+  const pid_t process_ = getpid();
+  std::atomic<bool> abandoned_ = false;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::condition_variable changed_;
+  std::vector<RebalanceTask> fresh_;
+  std::vector<RebalanceTask> put_off_;
+  std::chrono::steady_clock::time_point retry_at_;
+  unsigned retries_ = 0;  // Since it was last given tasks.
+  bool working_ = false;
+  bool closing_ = false;
+  std::jthread thread_;
+};
+
+// Leaves a committed transaction's tasks to the client's rebalancer. It does them itself if they
+// are urgent, or the rebalancer cannot.
+void delegate(const std::shared_ptr<client::Client>& client,
+              std::vector<RebalanceTask> tasks) noexcept;
+
+}  // namespace strake::tree

@@ -1,0 +1,1 @@
+strake_library(strake_accounts strake_store strake_net nlohmann_json::nlohmann_json)

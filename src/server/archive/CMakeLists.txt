@@ -1,0 +1,1 @@
+strake_library(strake_archive strake_files strake_net spdlog::spdlog)

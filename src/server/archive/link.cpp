@@ -1,0 +1,82 @@
+#include "archive/link.hpp"
+
+#include <fmt/core.h>
+
+#include "archive/format.hpp"
+#include "store/fingerprint.hpp"
+
+namespace strake {
+namespace {
+
+// The fingerprint of the database's folder, a space, the archive's path, a zero and its own path.
+constexpr const char* link_file = "archive-link";
+
+std::string link_prefix(const Directory& database) {
+  return fmt::format("{:016x} ", fingerprint(database.descriptor(), database.path()));
+}
+
+std::string link_text(const Directory& database) {
+  return database.contains(link_file) ? PrivateFile(database, link_file, O_RDONLY).read() : "";
+}
+
+// Empty if the disk will not give it, so that it is written anew.
+std::string readable_link_text(const Directory& database) {
+  try {
+    return link_text(database);
+  } catch (const DiskError&) {
+    return "";
+  }
+}
+
+// A snapshot of a volume has the original's fingerprint, but is mounted elsewhere.
+bool has_twin_at(const Directory& database, const std::filesystem::path& path) {
+  const auto home = Directory::find(path);
+  return home && !PrivateFile(database, link_file, O_RDONLY).is_at(*home) &&
+         link_text(*home).starts_with(link_prefix(database));
+}
+
+}  // namespace
+
+void link_archive(const Directory& database, const std::optional<std::filesystem::path>& folder) {
+  if (!folder) {
+    if (database.remove(link_file)) database.force();
+    return;
+  }
+  const std::string text = link_prefix(database) + folder->string() + '\0' +
+                           std::filesystem::absolute(database.path()).string();
+  if (readable_link_text(database) != text) replace_file(database, link_file, text);
+}
+
+void expect_archive(const Directory& database, const std::optional<std::filesystem::path>& folder) {
+  const std::string known = link_prefix(database) + (folder ? folder->string() + '\0' : "");
+  if (!link_text(database).starts_with(known)) link_archive(database, "");
+}
+
+void check_link(const Directory& database) { std::ignore = link_text(database); }
+
+std::filesystem::path link_path(const Directory& database) { return database.path() / link_file; }
+
+bool has_archive(const Directory& database) { return database.contains(link_file); }
+
+std::filesystem::path linked_archive(const Directory& database) {
+  const std::string text = link_text(database);
+  const std::string prefix = link_prefix(database);
+  const std::size_t zero = text.find('\0');
+  if (!text.starts_with(prefix) || zero == std::string::npos ||
+      has_twin_at(database, text.substr(zero + 1))) {
+    throw DiskError("this folder was copied, and has not been served with an archive since");
+  }
+  const std::filesystem::path folder = text.substr(prefix.size(), zero - prefix.size());
+  if (folder.empty()) {
+    throw DiskError(
+        fmt::format("no server has reached the archive yet. If this database has none, remove {}",
+                    link_path(database).string()));
+  }
+  const auto found = Directory::find(folder);
+  if (!found || !found->contains(end_name_in(*found))) {
+    throw DiskError(fmt::format("{} no longer has its files", folder.string()));
+  }
+  return folder.parent_path();
+}
+
+}  // namespace strake

@@ -1,0 +1,48 @@
+#pragma once
+#include <future>
+#include <map>
+
+#include "archive/format.hpp"
+#include "base/time.hpp"
+
+namespace strake {
+
+// Finds whether one history's files still join up, mostly from their names, sizes and headers.
+class ArchiveSurvey {
+ public:
+  ArchiveSurvey(Directory folder, std::uint64_t history)
+      : folder_(std::move(folder)), history_(history) {}
+
+  // The commit that ends the last gap between commit `from` and the file `newest`.
+  // Throws Error if it cannot tell.
+  [[nodiscard]] std::optional<CommitNumber> last_gap(CommitNumber from, CommitNumber newest);
+
+ private:
+  struct Failure {
+    std::string message;
+    Time retry;
+  };
+
+  template <class Result>
+  using Attempt = std::variant<Result, Failure>;
+  struct Unreadable {
+    Failure last;
+    std::future<std::optional<Failure>> retry;
+  };
+
+  // Calls `read`, unless the disk has refused that file. Then it throws the same error until a
+  // retry succeeds. No commit waits for those: they run a copy of `read` on another thread.
+  template <class Read>
+  auto read_sparingly(CommitNumber file, Read read);
+  [[nodiscard]] const ArchiveHeader& header(CommitNumber file);
+  [[nodiscard]] bool joins(CommitNumber earlier, CommitNumber later, std::uint64_t& unlinked_bytes);
+
+  Directory folder_;
+  std::uint64_t history_;
+  // What it has read, by each file's `after`.
+  std::map<CommitNumber, ArchiveHeader> headers_;
+  std::map<std::array<std::uint64_t, 3>, bool> joints_;  // Also by its size, and the next file's.
+  std::map<CommitNumber, Unreadable> failures_;  // Last, as it waits for retries that use the rest.
+};
+
+}  // namespace strake

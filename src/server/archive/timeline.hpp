@@ -1,0 +1,50 @@
+#pragma once
+#include "archive/format.hpp"
+#include "store/store.hpp"
+
+// Finds whether an archive proves a database to be an old copy. `epochs` are the database's, and
+// the last is the running one.
+namespace strake {
+
+// The archive has a commit or a change to the accounts that the database lacks, or has made
+// differently.
+class ForeignArchive : public Error {
+ public:
+  ForeignArchive(const Directory& folder, CommitNumber commit);
+  // For a change to the accounts.
+  explicit ForeignArchive(const Directory& folder);
+};
+
+// How far some files go, for all that can be read of them.
+struct Readable {
+  std::optional<CommitId> last;
+  CommitNumber file = 0;  // The one that has it.
+  AccountsMark accounts;
+  bool refused = false;  // The disk did not give all, so they may go further.
+};
+[[nodiscard]] Readable last_readable(const Directory& folder, std::uint64_t history,
+                                     std::span<const CommitNumber> files);
+
+// Throws ForeignArchive unless the database has `commit`, which was found in the archive's
+// `folder`.
+void require_own_commit(const Directory& folder, CommitId commit, std::span<const Epoch> epochs);
+
+// The same for the last commit that the folder records as confirmed. It only reads, so it can judge
+// by an archive that is read-only, full or in another server's use. What it cannot read proves
+// nothing, and is no error.
+void require_confirmed_commits(const Directory& folder, std::uint64_t history,
+                               std::span<const Epoch> epochs);
+
+// Both of those for a change to the accounts, where the database's last is `own`. If that is
+// later, only its log can tell.
+void require_own_change(const Directory& folder, AccountsMark change, AccountsMark own);
+void require_confirmed_accounts(const Directory& folder, AccountsMark own);
+
+// Another history of the database with that `origin`, all of whose commits were made after this one
+// was last served with the archive. What cannot be read shows none.
+[[nodiscard]] std::optional<std::uint64_t> later_history(const Directory& archive,
+                                                         std::uint64_t history,
+                                                         const std::string& origin,
+                                                         std::span<const Epoch> epochs);
+
+}  // namespace strake

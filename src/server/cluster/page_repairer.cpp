@@ -1,0 +1,95 @@
+#include "cluster/page_repairer.hpp"
+
+#include <fmt/format.h>
+
+namespace strake::cluster {
+namespace {
+
+constexpr std::size_t most_pages_wanted = 128;
+constexpr Duration look_for_damage = 500ms;
+
+PageCopies read_copies(const storage::PageRescue& pages, const PagesWanted& wanted,
+                       std::uint64_t most_bytes) {
+  PageCopies found;
+  std::uint64_t bytes = 0;
+  for (const PageVersion& version : wanted.versions) {
+    if (bytes >= most_bytes) break;
+    bytes += found.copies.emplace_back(pages.read(version)).page.size();
+  }
+  return found;
+}
+
+}  // namespace
+
+Names PageRepairer::sources(Time now) const {
+  return parts_.others(now, [](const Report& it) { return it.trusted; });
+}
+
+void PageRepairer::ask(Time now) {
+  const bool sweep = now >= next_sweep_;
+  if (sweep) next_sweep_ = now + look_for_damage;
+  const PagesWanted wanted{pages_.wanted(most_pages_wanted, !sweep)};
+  if (sweep) {
+    std::erase_if(asked_, [&](const auto& entry) {
+      return std::ranges::count(wanted.versions, entry.first) == 0;
+    });
+  }
+  if (wanted.versions.empty()) return;
+
+  const Names others = sources(now);
+  if (others.empty() && parts_.alone()) {
+    std::vector<PageCopy> none;
+    none.reserve(wanted.versions.size());
+    for (const PageVersion& version : wanted.versions) none.push_back({version});
+    return take(std::move(none));
+  }
+  for (const PageVersion& version : wanted.versions) asked_.try_emplace(version);
+  for (const Name& name : others) parts_.host.send(name, wanted);
+}
+
+void PageRepairer::on_request(const Name& from, const PagesWanted& wanted) {
+  if (wanted.versions.size() > most_pages_wanted || !reading_for_.insert(from).second) return;
+  parts_.jobs.run(
+      owner_,
+      [&pages = pages_, wanted, most = parts_.settings.piece_bytes] {
+        return read_copies(pages, wanted, most);
+      },
+      [this, from](const PageCopies& copies, Time /*now*/) {
+        reading_for_.erase(from);
+        parts_.host.send(from, copies);
+      });
+}
+
+void PageRepairer::on_copies(const Name& from, const PageCopies& copies, Time now) {
+  using Result = PageCopy::Result;
+  std::vector<PageCopy> settled;
+  for (PageCopy copy : copies.copies) {
+    auto* answers = find_in(asked_, copy.version);
+    if (answers == nullptr) continue;
+    (*answers)[from] = copy.result;
+    for (const Name& name : sources(now)) {
+      copy.result =
+          std::max(copy.result, answers->try_emplace(name, Result::not_yet).first->second);
+    }
+    if (copy.result == Result::not_yet) continue;
+    asked_.erase(copy.version);
+    settled.push_back(std::move(copy));
+  }
+  if (!settled.empty()) take(std::move(settled));
+}
+
+void PageRepairer::take(std::vector<PageCopy> copies) {
+  parts_.jobs.run(
+      owner_,
+      [&pages = pages_, copies = std::move(copies)] {
+        for (const PageCopy& copy : copies) pages.take(copy);
+        return std::ranges::count(copies, PageCopy::Result::whole, &PageCopy::result);
+      },
+      [this](std::ptrdiff_t mended, Time now) {
+        if (mended == 0) return;
+        parts_.host.note(fmt::format("damaged pages mended from another member: {}", mended));
+        next_sweep_ = now;
+      });
+}
+
+}  // namespace strake::cluster

@@ -1,0 +1,33 @@
+#pragma once
+#include <set>
+
+#include "cluster/parts.hpp"
+
+namespace strake::cluster {
+
+// Mends the damaged pages of a member's store with the other members' copies, and gives them its
+// own. Members fold their pages apart, so one disk's rot is not on another. Only trusted members
+// take part, since a commit's number means the same to all of those.
+class PageRepairer {
+ public:
+  PageRepairer(Parts& parts, Store& store) : parts_(parts), pages_(store.replica().pages()) {}
+
+  // At each heartbeat, and when a reader begins to wait.
+  void ask(Time now);
+  void on_request(const Name& from, const PagesWanted& wanted);
+  void on_copies(const Name& from, const PageCopies& copies, Time now);
+
+ private:
+  [[nodiscard]] Names sources(Time now) const;
+  void take(std::vector<PageCopy> copies);
+
+  Parts& parts_;
+  storage::PageRescue& pages_;
+  const Jobs::Owner owner_ = Jobs::new_owner();
+  Time next_sweep_ = Time::min();  // For the pages that no reader waits for.
+  // What each member has said of those that were last asked for, unless it gave them.
+  std::map<PageVersion, std::map<Name, PageCopy::Result>> asked_;
+  std::set<Name> reading_for_;
+};
+
+}  // namespace strake::cluster

@@ -1,0 +1,33 @@
+#pragma once
+#include <functional>
+#include <variant>
+
+#include "protocol/replies.hpp"
+#include "store/store.hpp"
+
+namespace strake::core {
+class HostServices;
+}
+
+namespace strake::coherence {
+
+// A fetch that holds its locks, or needs none, and the state to gather it from.
+struct Gathering {
+  protocol::Fetch fetch;
+  Snapshot state;
+  // A backup's bulk reads also check the stored images of cached pages. The mailbox sets this.
+  bool checks_images = false;
+};
+
+// Makes a reply that may have to wait for the disk. There may be no host services.
+using ReplyMaker = std::function<protocol::Reply(Store&, core::HostServices*)>;
+
+// A request whose reply is decided, but is yet to be made.
+struct PendingReply {
+  protocol::MessageNumber request = 0;
+  std::variant<Gathering, ReplyMaker> work;
+  bool inquiry = false;    // A verdict or the status, which must not wait for a sick page file.
+  std::size_t weight = 0;  // The bytes that a reply maker keeps in memory.
+};
+
+}  // namespace strake::coherence

@@ -1,0 +1,60 @@
+#pragma once
+#include <algorithm>
+#include <deque>
+#include <ranges>
+
+#include "base/codec.hpp"
+#include "coherence/pending_reply.hpp"
+
+namespace strake::coherence {
+
+// One session's pending replies. Its transactions take turns, so that one that has asked for a
+// great deal delays the others by one reply at a time. Each transaction's own pending replies stay
+// in order.
+class PendingReplyQueue {
+ public:
+  [[nodiscard]] bool empty() const { return queued_.empty(); }
+  // About how many bytes they keep in memory.
+  [[nodiscard]] std::size_t weight() const { return weight_; }
+  // Zero if there is none.
+  [[nodiscard]] protocol::MessageNumber first_request() const {
+    const auto request = [](const Queued& queued) { return queued.pending_reply.request; };
+    return empty() ? 0 : std::ranges::min(queued_ | std::views::transform(request));
+  }
+  void clear() { *this = {}; }
+
+  void push(PendingReply pending_reply) {
+    const auto* gathering = std::get_if<Gathering>(&pending_reply.work);
+    const protocol::Key key = gathering != nullptr ? gathering->fetch.key : 0;
+    pending_reply.weight +=
+        sizeof(Queued) + (gathering != nullptr ? encoded_size(gathering->fetch) : 0);
+    weight_ += pending_reply.weight;
+    const auto newest_first = std::views::reverse(queued_);
+    const auto previous = std::ranges::find(newest_first, key, &Queued::key);
+    const std::uint64_t round = previous != newest_first.end() ? previous->round + 1 : round_;
+    queued_.insert(std::ranges::upper_bound(queued_, round, {}, &Queued::round),
+                   {round, key, std::move(pending_reply)});
+  }
+
+  [[nodiscard]] PendingReply pop() {
+    Queued first = std::move(queued_.front());
+    queued_.pop_front();
+    weight_ -= first.pending_reply.weight;
+    // Newcomers join the next round, so they cannot starve the rest.
+    round_ = std::max(round_, first.round + 1);
+    return std::move(first.pending_reply);
+  }
+
+ private:
+  struct Queued {
+    std::uint64_t round = 0;
+    protocol::Key key = 0;
+    PendingReply pending_reply;
+  };
+
+  std::deque<Queued> queued_;  // By round.
+  std::uint64_t round_ = 0;
+  std::size_t weight_ = 0;
+};
+
+}  // namespace strake::coherence

@@ -1,0 +1,61 @@
+#pragma once
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/containers.hpp"
+#include "base/latencies.hpp"
+#include "protocol/replies.hpp"
+#include "store/accounts.hpp"
+
+namespace strake::core {
+
+struct HostReport {
+  struct Archive {
+    CommitNumber through = 0;
+    std::uint64_t gaps = 0;
+  };
+
+  struct Threads {
+    std::string kind;
+    std::size_t count = 0;
+    Duration running{};
+    Duration runnable{};  // Waiting for a CPU.
+  };
+  struct Link {
+    std::uint64_t bytes_received = 0;
+    std::uint64_t bytes_sent = 0;
+    Duration round_trip{};
+  };
+
+  std::vector<std::string> problems;  // What an operator should act on.
+  Latencies flushes;
+  Latencies worker_waits;  // Of requests that have arrived, until a worker takes them up.
+  std::vector<Threads> threads;
+  HashMap<std::string, Link> links;  // By the client's address.
+  std::optional<Archive> archive;
+  std::string metrics_address;
+};
+
+// What only the host knows. It is never asked under the core's latch.
+class HostServices {
+ public:
+  virtual ~HostServices() = default;
+  [[nodiscard]] virtual HostReport report() = 0;
+  // For a backup that is beginning, given the store's accounts if it has any. Throws Error.
+  [[nodiscard]] virtual protocol::Credentials credentials(
+      const std::optional<Accounts>& accounts) = 0;
+  [[nodiscard]] virtual std::chrono::system_clock::time_point time_of_day() const = 0;
+  // A backup is about to take its snapshot.
+  virtual void before_backup() = 0;
+  // A backup of that commit is whole and durable.
+  virtual void on_backup(CommitNumber commit) = 0;
+  // A client was told that stored data is damaged.
+  virtual void on_damage(const std::string& message) = 0;
+  // A client's request has read from the disk, or has failed to.
+  virtual void on_read(const std::optional<std::string>& failure) = 0;
+  // A line for the log. It must not wait.
+  virtual void on_slow_commit(const std::string& line) = 0;
+};
+
+}  // namespace strake::core

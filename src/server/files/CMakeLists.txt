@@ -1,0 +1,1 @@
+strake_library(strake_files strake_store)

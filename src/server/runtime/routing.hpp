@@ -1,0 +1,43 @@
+#pragma once
+#include <mutex>
+
+#include "protocol/handshake.hpp"
+
+namespace strake::server {
+
+class AccountService;
+class ServiceHost;
+
+// What the listener is to do with a client that has said hello. On a single server that never
+// changes. Thread-safe.
+class Routing {
+ public:
+  struct State {
+    // Both are null while this server does not serve.
+    ServiceHost* host = nullptr;
+    AccountService* account_service = nullptr;
+    // Then clients are told this: at once if it names a primary. Otherwise they first wait for a
+    // while, so that a failover finds their handshakes done.
+    protocol::Failure rejection{protocol::Cause::not_primary, "this member is starting"};
+    std::optional<protocol::Members> members;
+  };
+
+  explicit Routing(State state) : state_(std::move(state)) {}
+
+  // Nobody else uses the state until `use` returns.
+  template <class Use>
+  auto visit(Use use) {
+    const std::scoped_lock lock(mutex_);
+    return use(state_);
+  }
+
+ private:
+  std::mutex mutex_;
+  State state_;
+};
+
+// The only frame of a member that checks whether another's port for clients can be reached. It is
+// echoed.
+inline constexpr std::uint32_t probe_hello = 0x8000'0002;
+
+}  // namespace strake::server

@@ -1,0 +1,94 @@
+#include "runtime/server_health.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace strake::server {
+namespace {
+
+constexpr std::chrono::seconds stalled{10};
+// A read that succeeds may be of another disk, or of none.
+constexpr std::chrono::seconds failed_read_counts{10};
+
+}  // namespace
+
+void ServerHealth::on_monitor(std::string address) {
+  const std::scoped_lock lock(mutex_);
+  report_.metrics_address = std::move(address);
+}
+
+void ServerHealth::on_flush(Duration took) {
+  const std::scoped_lock lock(mutex_);
+  report_.flushes.add(took);
+}
+
+void ServerHealth::on_keys(const std::optional<std::string>& failure) {
+  const std::scoped_lock lock(mutex_);
+  if (failure) {
+    complain(Topic::keys, *failure);
+  } else {
+    problems_.erase(Topic::keys);
+  }
+}
+
+void ServerHealth::on_damage(const std::string& message) {
+  const std::scoped_lock lock(mutex_);
+  complain(Topic::damage, message);
+}
+
+void ServerHealth::on_read(const std::optional<std::string>& failure) {
+  const std::scoped_lock lock(mutex_);
+  last_read_failed_ = failure.has_value();
+  if (!failure) return forget_failed_reads();
+  read_failed_at_ = LeaseClock::now();
+  complain(Topic::reading, *failure);
+}
+
+void ServerHealth::forget_failed_reads() {
+  if (last_read_failed_ || !problems_.contains(Topic::reading)) return;
+  if (LeaseClock::now() - read_failed_at_ < failed_read_counts) return;
+  problems_.erase(Topic::reading);
+  spdlog::info("the disk can be read again");
+}
+
+void ServerHealth::complain(Topic topic, std::string problem) {
+  if (problems_[topic] != problem) spdlog::error("{}", problem);
+  problems_[topic] = std::move(problem);
+}
+
+void ServerHealth::on_slow_commit(const std::string& line) { spdlog::warn("{}", line); }
+
+void ServerHealth::set_client_reporter(std::function<void(core::HostReport&)> reporter) {
+  const std::scoped_lock lock(measuring_);
+  client_reporter_ = std::move(reporter);
+}
+
+core::HostReport ServerHealth::report() {
+  core::HostReport report = what_was_told();
+  if (addition_) addition_(report);
+  const std::scoped_lock lock(measuring_);
+  report.threads = thread_times_.measure();
+  if (client_reporter_) client_reporter_(report);
+  return report;
+}
+
+core::HostReport ServerHealth::what_was_told() {
+  const Time long_ago = LeaseClock::now() - stalled;
+  const std::scoped_lock lock(mutex_);
+  forget_failed_reads();
+  core::HostReport report = report_;
+  for (const auto& [topic, problem] : problems_) report.problems.push_back(problem);
+  archive_.add_to(report);
+  for (const std::string& folder : disk_.busy_since(long_ago)) {
+    report.problems.push_back(
+        folder == "log"
+            ? "the log's disk has stopped answering, so commits are waiting"
+            : fmt::format("the disk of {}/ has stopped answering, so requests will wait", folder));
+  }
+  return report;
+}
+
+protocol::Credentials ServerHealth::credentials(const std::optional<Accounts>& accounts) {
+  return export_credentials(accounts ? *accounts : folder_.accounts());
+}
+
+}  // namespace strake::server

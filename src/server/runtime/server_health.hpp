@@ -1,0 +1,68 @@
+#pragma once
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "core/host_services.hpp"
+#include "folder/folder.hpp"
+#include "runtime/archive_gate.hpp"
+#include "runtime/thread_times.hpp"
+#include "runtime/watched_disk.hpp"
+
+namespace strake::server {
+
+// What the server's own threads have to tell an operator. Thread-safe.
+class ServerHealth final : public core::HostServices {
+ public:
+  // A member of a cluster adds to each report what it knows of the others.
+  using Addition = std::function<void(core::HostReport&)>;
+
+  ServerHealth(const Folder& folder, WatchedDisk& disk, Addition addition = nullptr)
+      : folder_(folder), disk_(disk), addition_(std::move(addition)) {}
+
+  void on_monitor(std::string address);
+
+  // While it is set, this adds what is known of the clients' connections to each report.
+  void set_client_reporter(std::function<void(core::HostReport&)> reporter);
+
+  void on_flush(Duration took);
+
+  [[nodiscard]] ArchiveGate& archive() { return archive_; }
+  // What is wrong with the folder's files of keys or accounts, if anything.
+  void on_keys(const std::optional<std::string>& failure);
+  void before_backup() override { archive_.before_backup(); }
+  void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }
+  void on_damage(const std::string& message) override;
+  void on_read(const std::optional<std::string>& failure) override;
+  void on_slow_commit(const std::string& line) override;
+
+  [[nodiscard]] core::HostReport report() override;
+  // Without the addition, or any measurement.
+  [[nodiscard]] core::HostReport what_was_told();
+  [[nodiscard]] protocol::Credentials credentials(const std::optional<Accounts>& accounts) override;
+  [[nodiscard]] std::chrono::system_clock::time_point time_of_day() const override {
+    return std::chrono::system_clock::now();
+  }
+
+ private:
+  enum class Topic : std::uint8_t { damage, reading, keys };
+  void complain(Topic topic, std::string problem);
+  void forget_failed_reads();
+
+  const Folder& folder_;
+  WatchedDisk& disk_;
+  const Addition addition_;
+  ArchiveGate archive_;
+
+  std::mutex measuring_;  // Guards these two, which are too slow for the log's thread to wait for.
+  ThreadTimes thread_times_;
+  std::function<void(core::HostReport&)> client_reporter_;
+
+  std::mutex mutex_;  // Guards the rest.
+  core::HostReport report_;
+  std::map<Topic, std::string> problems_;
+  bool last_read_failed_ = false;
+  Time read_failed_at_;
+};
+
+}  // namespace strake::server
