@@ -1,0 +1,84 @@
+#include <fmt/format.h>
+
+#include "store/store_state.hpp"
+#include "store/verify_pages.hpp"
+
+namespace strake {
+
+using namespace storage;
+
+void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options,
+                   const std::optional<Accounts>& accounts) {
+  for (const char* folder : store_folders) {
+    if (holds_nothing(disk, folder)) continue;
+    throw AlreadyExists(fmt::format(
+        "{} already holds a database, or part of one. Choose an empty folder", disk.path("")));
+  }
+  for (const char* folder : store_folders) disk.make_folder(folder);
+  const auto make = [&](const std::string& name, const char* folder, std::uint64_t size) {
+    auto file = create_reserved(disk, name, size);
+    if (!file) report_no_room(disk, folder);
+    file->force();
+    disk.force_folder(folder);
+    return file;
+  };
+
+  Root root{.identity = {history, disk.random(), options.segment_bytes, options.slab_bytes},
+            .log_has_parity = true,
+            .parts_marked = true};
+  Segments segments(disk, root.identity, 0);
+  while (segments.writable_end() < segments.least_round_end()) {
+    if (!segments.extend(true)) report_no_room(disk, Segments::folder);
+  }
+  make(PageFile::name, PageFile::folder, 0);
+  const auto journal_file = make(journal_name(root.journal), state_folder, 0);
+  if (accounts) {
+    JournalWriter journal(*journal_file, root);
+    journal.add(std::vector{SharedAccountRecord(as_record(*accounts))});
+    const auto length = journal.finish();
+    if (!length) report_no_room(disk, state_folder);
+    root.journal_bytes = *length;
+  }
+  if (!mark_parts(disk)) report_no_room(disk, state_folder);
+  write_root(*make(root_name, state_folder, root_bytes), root);
+}
+
+void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
+  require_adoptable(disk);
+  const Root found = read_root(disk);
+  // Whatever copied the files may have left them in memory.
+  for (const char* folder : store_folders) {
+    if (holds_nothing(disk, folder)) continue;
+    disk.make_folder(folder);
+    for (const std::string& name : disk.list(folder)) {
+      if (!name.ends_with("/lost+found")) open_existing(disk, name)->force();
+    }
+    disk.force_folder(folder);
+  }
+  const auto file = open_existing(disk, root_name);
+  if (new_history) {
+    // The marks come last, so that a crash leaves a copy that is still not served.
+    Root root = found;
+    root.identity.history = *new_history;
+    root.must_draw_ids = true;
+    repair_root(*file, found);
+    write_root(*file, root);
+  }
+  const std::uint64_t log_end = new_history ? 0 : marked_log_end(disk, found.parts_marked);
+  if (is_original(disk, found.parts_marked) || mark_parts(disk, log_end)) return;
+  if (new_history) write_root(*file, found);
+  report_no_room(disk, state_folder);
+}
+
+CommitNumber Store::verify(Disk& disk, const OnProgress& progress, std::size_t threads) {
+  const Root root = read_root(disk);
+  Segments segments(disk, root.identity, root.replay.resume.address);
+  Contents contents(disk, root, segments, StoreOptions{}.memory_bytes);
+  Checkpoints checkpoints(disk, root, contents.index, contents.file, contents.ledger);
+  replay_all(disk, root, segments, checkpoints, contents);
+  contents.ledger.receipts().verify_blocks();
+  verify_pages(contents, threads, progress);
+  return contents.last_commit();
+}
+
+}  // namespace strake

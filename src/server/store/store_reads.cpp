@@ -1,0 +1,75 @@
+#include "store/store_state.hpp"
+
+namespace strake {
+
+using namespace storage;
+
+Snapshot Store::newest() const { return state_->contents.newest(); }
+
+std::optional<Accounts> Store::accounts() const {
+  return state_->contents.ledger.accounts().at(std::numeric_limits<CommitNumber>::max());
+}
+
+std::optional<Accounts> Store::accounts_at(const Snapshot& state) const {
+  return state_->contents.ledger.accounts().at(state.commit());
+}
+
+RevisionList Store::revisions() const {
+  RevisionList list = state_->contents.index.revisions().list();
+  list.limit = state_->options.revision_bytes;
+  return list;
+}
+
+std::optional<OpenRevision> Store::open_revision(const Revision& wanted) const {
+  return state_->contents.index.revisions().open(wanted);
+}
+
+CommitNumber Store::version(PageId page, const Snapshot& state) const {
+  return state_->contents.index.version(page, state.commit());
+}
+
+CommitNumber Store::head(PageId page) const { return state_->contents.index.head(page).newest; }
+
+std::optional<ObjectSet> Store::changed_since(PageId page, CommitNumber since,
+                                              const Snapshot& state) const {
+  return state_->contents.index.changed_between(page, since, state.commit());
+}
+
+void Store::warm(std::span<const PageId> pages) const { state_->contents.index.warm_newest(pages); }
+
+void Store::find_redo(PageId page, std::span<const CommitNumber> commits,
+                      std::span<Buffer> records) const {
+  state_->contents.index.find_redo(page, commits, records);
+}
+
+std::optional<std::size_t> Store::page_size(PageId page) const {
+  PageIndex& index = state_->contents.index;
+  if (index.damage().has(page) || !index.aside().list(page).images.empty()) return std::nullopt;
+  return index.measured_size(page);
+}
+
+std::vector<Page> Store::read(std::span<const PageId> pages, const Snapshot& state, bool bulk) {
+  return state_->contents.builder.read(pages, state, bulk);
+}
+
+std::optional<Page> Store::try_read(PageId page, const Snapshot& state, bool bulk) {
+  return state_->contents.builder.try_read(page, state, bulk);
+}
+
+void Store::check_images(std::span<const PageId> pages) {
+  std::vector<PageId> cached;
+  std::ranges::copy_if(pages, std::back_inserter(cached),
+                       [&](PageId page) { return state_->contents.index.in_memory(page); });
+  state_->contents.builder.check_images(cached);
+}
+
+AsidePages Store::read_aside(std::optional<PageId> page) {
+  return state_->contents.builder.read_aside(page);
+}
+
+Verdict Store::outcome(const TransactionId& id) {
+  if (id.history != state_->history) return {Outcome::aborted};
+  return state_->contents.ledger.verdict(id);
+}
+
+}  // namespace strake
