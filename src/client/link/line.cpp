@@ -74,7 +74,7 @@ auto Line::during(const CallPointer& call, Step step) {
 
 template <class Event>
 void Line::tell(Event event) {
-  const std::scoped_lock lock(listening_);
+  const MutexLock lock(listening_);
   if (listener_ != nullptr) event(*listener_);
 }
 
@@ -82,7 +82,10 @@ Line::Line(Reactor& reactor, Address address, std::string server_key)
     : reactor_(reactor), address_(std::move(address)), server_key_(std::move(server_key)) {}
 
 void Line::start(Listener& listener) {
-  listener_ = &listener;
+  {
+    const MutexLock lock(listening_);
+    listener_ = &listener;
+  }
   ticks_->tick = [weak = weak_from_this()] {
     const auto self = weak.lock();
     return self && self->tick();
@@ -92,7 +95,8 @@ void Line::start(Listener& listener) {
 
 void Line::stop() noexcept {
   {
-    const std::scoped_lock lock(listening_, mutex_);
+    const MutexLock listening(listening_);
+    const MutexLock lock(mutex_);
     listener_ = nullptr;
     while (call_ && call_->open && call_->channel->flush() == Channel::Flow::more) {
     }
@@ -108,7 +112,7 @@ void Line::connect(client::Link::Attempt attempt) {
 }
 
 void Line::send(Buffer frame) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!call_ || !call_->open) return;
   call_->uplink.add(std::move(frame));
   send_due(call_);
@@ -132,7 +136,7 @@ void Line::disconnect() { replace_call(nullptr); }
 
 void Line::replace_call(CallPointer call) noexcept {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     call_.swap(call);
   }
   if (call) hang_up(call);
@@ -148,18 +152,18 @@ void Line::hang_up(const CallPointer& call) noexcept {
     });
   } catch (...) {
     // The server is told, at least. The socket watcher keeps the descriptor.
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (call->open) shutdown(call->descriptor, SHUT_RDWR);
   }
 }
 
 Line::CallPointer Line::current() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return call_;
 }
 
 bool Line::tick() noexcept {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const CallPointer call = call_ && call_->open ? call_ : nullptr;
   if (call) call->look_for_held_packets();
   const Time heard = call ? call->uplink.heard() : Time{};
@@ -179,7 +183,7 @@ bool Line::tick() noexcept {
     listened = true;
   });
   contain(call, [&] {
-    const std::scoped_lock again(mutex_);
+    const MutexLock again(mutex_);
     if (call && call == call_) send_due(call);
   });
   return listened;
@@ -219,7 +223,7 @@ void Line::open(const CallPointer& call, std::unique_ptr<Channel> channel) {
   call->descriptor = call->channel->withdraw();
   reactor_.socket_watcher.add(call->descriptor, during(call, &Line::serve));
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     call->open = call->reading = true;
   }
   tell([&](Listener& listener) { listener.on_connected(call->attempt); });
@@ -228,7 +232,7 @@ void Line::open(const CallPointer& call, std::unique_ptr<Channel> channel) {
 }
 
 void Line::serve(const CallPointer& call) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const bool blocked = call->blocked;
   lock.unlock();
   if (blocked) write(call);
@@ -254,14 +258,14 @@ bool Line::attend(std::unique_lock<std::mutex>& lock, Duration span) noexcept {
 }
 
 Line::CallPointer Line::start_reading() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!call_ || !call_->open || std::exchange(call_->reading, true)) return nullptr;
   post_socket_watcher(*call_);
   return call_;
 }
 
 void Line::stop_reading(const CallPointer& call) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   call->reading = false;
   if (call_ == call) post_socket_watcher(*call);
 }
@@ -270,7 +274,7 @@ bool Line::read(const CallPointer& call) noexcept {
   bool any = false;
   contain(call, [&] {
     while (true) {
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       const auto frame = call_ == call ? receive(call) : std::nullopt;
       lock.unlock();
       if (!frame) return;
@@ -302,7 +306,7 @@ std::optional<Buffer> Line::receive(const CallPointer& call) {
 }
 
 void Line::write(const CallPointer& call) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Channel::Flow flow = call->channel->flush();
   call->writing = flow != Channel::Flow::idle;
   call->blocked = flow == Channel::Flow::blocked;
@@ -317,7 +321,7 @@ void Line::post_socket_watcher(const Call& call) {
 
 void Line::fail(const CallPointer& call, const protocol::Failure& why) noexcept {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (call_ != call) return;
     call_ = nullptr;
   }

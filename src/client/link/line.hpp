@@ -1,7 +1,7 @@
 #pragma once
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "engine/link.hpp"
 #include "link/reactors.hpp"
 #include "net/channel.hpp"
@@ -72,11 +72,11 @@ class Line : public std::enable_shared_from_this<Line> {
   // The answer to a lookup that outlasted its attempt, for the next. Only the reactor uses it.
   Lookups::Endpoints late_answer_;
 
-  std::mutex listening_;  // Held while the listener runs.
-  Listener* listener_ = nullptr;
+  Mutex listening_;  // Held while the listener runs.
+  Listener* listener_ STRAKE_GUARDED_BY(listening_) = nullptr;
 
-  std::mutex mutex_;  // Guards `call_` and the use of its channel. Never held around the listener.
-  CallPointer call_;
+  Mutex mutex_;  // Guards `call_` and the use of its channel. Never held around the listener.
+  CallPointer call_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::net

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <deque>
-#include <mutex>
 
 #include <boost/asio/executor_work_guard.hpp>
 
+#include "base/mutex.hpp"
 #include "net/threads.hpp"
 
 namespace strake::net {
@@ -32,7 +32,7 @@ constexpr std::size_t most_reactors = 8;
 class Reactors {
  public:
   Reactor& next() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (reactors_.size() < wanted_) {
       try {
         start_one();
@@ -45,7 +45,7 @@ class Reactors {
   }
 
  private:
-  void start_one() {
+  void start_one() STRAKE_REQUIRES(mutex_) {
     Reactor& reactor = reactors_.emplace_back();
     try {
       start_thread("strake-link", [&reactor] { run(reactor); }).detach();
@@ -56,9 +56,9 @@ class Reactors {
   }
 
   const std::size_t wanted_ = std::clamp<std::size_t>(cpu_share() / 2, 1, most_reactors);
-  std::mutex mutex_;  // Guards the rest.
-  std::deque<Reactor> reactors_;
-  std::size_t turn_ = 0;
+  Mutex mutex_;
+  std::deque<Reactor> reactors_ STRAKE_GUARDED_BY(mutex_);
+  std::size_t turn_ STRAKE_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace

@@ -40,7 +40,7 @@ Rebalancer* Rebalancer::of(const std::shared_ptr<client::Client>& client) {
 }
 
 Rebalancer::~Rebalancer() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   closing_ = true;
   changed_.notify_all();
   // It waits through the client, so that a language binding can cut that short.
@@ -56,7 +56,7 @@ Rebalancer::~Rebalancer() {
 }
 
 bool Rebalancer::take(std::span<const RebalanceTask> tasks) noexcept {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (fresh_.size() + put_off_.size() >= most_tasks_waiting) return false;
   try {
     if (!working_) thread_ = start_([this] { work(); });
@@ -70,13 +70,13 @@ bool Rebalancer::take(std::span<const RebalanceTask> tasks) noexcept {
 }
 
 void Rebalancer::await_rest() {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] { return !working_; });
+  MutexLock lock(mutex_);
+  changed_.wait(lock, [&]() STRAKE_REQUIRES(mutex_) { return !working_; });
 }
 
 void Rebalancer::work() {
   const client::Unattended unattended(abandoned_);
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   try {
     for (auto groups = next_groups(lock); !groups.empty(); groups = next_groups(lock)) {
       lock.unlock();
@@ -103,7 +103,8 @@ void Rebalancer::work() {
 std::vector<std::vector<RebalanceTask>> Rebalancer::next_groups(
     std::unique_lock<std::mutex>& lock) {
   if (!put_off_.empty()) {
-    changed_.wait_until(lock, retry_at_, [&] { return closing_ || !fresh_.empty(); });
+    changed_.wait_until(lock, retry_at_,
+                        [&]() STRAKE_REQUIRES(mutex_) { return closing_ || !fresh_.empty(); });
   }
   if (!fresh_.empty()) {
     retries_ = 0;

@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "base/mutex.hpp"
 #include "tree/rebalance.hpp"
 
 namespace strake::tree {
@@ -37,22 +38,22 @@ class Rebalancer {
   void work();
   // Waits until some tasks are due, and gives them in groups to try together. None at the end.
   [[nodiscard]] std::vector<std::vector<RebalanceTask>> next_groups(
-      std::unique_lock<std::mutex>& lock);
+      std::unique_lock<std::mutex>& lock) STRAKE_REQUIRES(mutex_);
 
   client::Client& client_;
   const StartThread start_;
   const pid_t process_ = getpid();
   std::atomic<bool> abandoned_ = false;
 
-  std::mutex mutex_;  // Guards the rest.
+  Mutex mutex_;
   std::condition_variable changed_;
-  std::vector<RebalanceTask> fresh_;
-  std::vector<RebalanceTask> put_off_;
-  std::chrono::steady_clock::time_point retry_at_;
-  unsigned retries_ = 0;  // Since it was last given tasks.
-  bool working_ = false;
-  bool closing_ = false;
-  std::jthread thread_;
+  std::vector<RebalanceTask> fresh_ STRAKE_GUARDED_BY(mutex_);
+  std::vector<RebalanceTask> put_off_ STRAKE_GUARDED_BY(mutex_);
+  std::chrono::steady_clock::time_point retry_at_ STRAKE_GUARDED_BY(mutex_);
+  unsigned retries_ STRAKE_GUARDED_BY(mutex_) = 0;  // Since it was last given tasks.
+  bool working_ STRAKE_GUARDED_BY(mutex_) = false;
+  bool closing_ STRAKE_GUARDED_BY(mutex_) = false;
+  std::jthread thread_ STRAKE_GUARDED_BY(mutex_);
 };
 
 // Leaves a committed transaction's tasks to the client's rebalancer. It does them itself if they

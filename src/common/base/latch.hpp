@@ -3,14 +3,7 @@
 
 #include <atomic>
 
-// Clang's thread-safety analysis checks these in scripts/lint. Other compilers ignore them.
-#ifdef __clang__
-#define STRAKE_THREAD_SAFETY(attribute) __attribute__((attribute))
-#else
-#define STRAKE_THREAD_SAFETY(attribute)
-#endif
-#define STRAKE_GUARDED_BY(latch) STRAKE_THREAD_SAFETY(guarded_by(latch))
-#define STRAKE_REQUIRES(latch) STRAKE_THREAD_SAFETY(requires_capability(latch))
+#include "base/thread_safety.hpp"
 
 namespace strake {
 

@@ -164,9 +164,11 @@ class CopyTable {
   [[nodiscard]] Shortcut& shortcut_to(RunIndex index) { return shortcuts_[index % shortcut_count]; }
 
   // Calls `each(index, some)` for each stretch of `items` whose pages are in one run. Well before
-  // that it warms the run, and calls `warm_entries(index, shortcut)`.
+  // that it warms the run, and calls `warm_entries(index, shortcut)`. The caller holds any latch
+  // that the two need.
   template <class Item, class WarmEntries, class Each>
-  void for_each_run(std::span<const Item> items, WarmEntries warm_entries, Each each);
+  void for_each_run(std::span<const Item> items, WarmEntries warm_entries,
+                    Each each) STRAKE_UNCHECKED;
   static void warm_entry_of(const Holder& holder, RunIndex index, const Shortcut& shortcut)
       STRAKE_REQUIRES(holder.latch_);
 

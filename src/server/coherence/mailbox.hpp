@@ -111,7 +111,7 @@ class Mailbox {
                                            CommitNumber commit);
   // Each starts the memory misses of that. The second needs what the first brings.
   void warm() const { warm_to_write(hint_of(this), hint_of(&notices_) - hint_of(this)); }
-  void warm_queue() const STRAKE_THREAD_SAFETY(no_thread_safety_analysis) { changes_.warm(); }
+  void warm_queue() const STRAKE_UNCHECKED { changes_.warm(); }
   // Page `first + i` has changed entirely, for each bit `i` of `pages`. None is tracked any more.
   void post_changes(PageId first, std::uint64_t pages, CommitNumber commit);
   // Has the client answer at once, which measures its round trip. Says whether that is news: it is

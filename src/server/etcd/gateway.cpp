@@ -2,7 +2,6 @@
 
 #include <condition_variable>
 #include <map>
-#include <mutex>
 #include <utility>
 
 #include <fmt/core.h>
@@ -17,6 +16,7 @@
 #include <strake/errors.hpp>
 
 #include "base/codec.hpp"
+#include "base/mutex.hpp"
 #include "etcd/certificates.hpp"
 #include "net/threads.hpp"
 
@@ -176,23 +176,24 @@ void Gateway::post(const Request& request, OnReply on_reply) {
 
 Json Gateway::call(const Request& request, Duration patience, const std::stop_token& stop) {
   struct Replies {
-    std::mutex mutex;  // Guards the rest.
+    Mutex mutex;
     std::condition_variable arrived;
-    std::optional<Json> first;
-    std::string last_failure = "it does not answer";
+    std::optional<Json> first STRAKE_GUARDED_BY(mutex);
+    std::string last_failure STRAKE_GUARDED_BY(mutex) = "it does not answer";
   };
   const auto replies = std::make_shared<Replies>();
   const Time deadline = LeaseClock::now() + patience;
-  std::unique_lock lock(replies->mutex);
+  MutexLock lock(replies->mutex);
   do {
     post(request, [replies](const Json* reply, const std::string& failure) {
-      const std::scoped_lock replying(replies->mutex);
+      const MutexLock replying(replies->mutex);
       if (reply == nullptr) replies->last_failure = failure;
       if (reply != nullptr && !replies->first) replies->first = *reply;
       replies->arrived.notify_one();
     });
-    if (replies->arrived.wait_for(lock, retry_interval,
-                                  [&] { return replies->first.has_value(); })) {
+    if (replies->arrived.wait_for(lock, retry_interval, [&]() STRAKE_REQUIRES(replies->mutex) {
+          return replies->first.has_value();
+        })) {
       return *replies->first;
     }
   } while (LeaseClock::now() < deadline && !stop.stop_requested());

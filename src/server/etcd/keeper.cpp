@@ -109,7 +109,7 @@ class Keeper::Run {
   }
 
   std::vector<net::Address> others_addresses() {
-    const std::scoped_lock lock(keeper_.mutex_);
+    const MutexLock lock(keeper_.mutex_);
     std::vector<net::Address> addresses;
     for (const cluster::Address& member : keeper_.members_) {
       if (member != keeper_.self_) addresses.push_back(port_of(member, Port::etcd_clients));
@@ -150,7 +150,7 @@ class Keeper::Run {
   }
 
   void tell() {
-    const std::scoped_lock lock(keeper_.mutex_);
+    const MutexLock lock(keeper_.mutex_);
     if (stop_.stop_requested() || told_ == voter_) return;
     if (!voter_.problem.empty() && (!told_ || told_->problem != voter_.problem)) {
       spdlog::warn("this member's etcd: {}", voter_.problem);
@@ -161,7 +161,7 @@ class Keeper::Run {
   }
 
   void rest(Duration span) {
-    std::unique_lock lock(keeper_.mutex_);
+    MutexLock lock(keeper_.mutex_);
     keeper_.resting_.wait_for(lock, stop_, span, [] { return false; });
   }
 
@@ -185,30 +185,30 @@ Keeper::Keeper(const Directory& database, cluster::Address self, std::string clu
 }
 
 Keeper::~Keeper() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::stop_source last = order_.replaced;
   lock.unlock();
   last.request_stop();
 }
 
 void Keeper::set_members(std::vector<cluster::Address> members) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   members_ = std::move(members);
 }
 
 void Keeper::give(Order order) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   seated_ = nullptr;
   std::exchange(order_, std::move(order)).replaced.request_stop();
 }
 
 void Keeper::read() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   post(read_request(order_.founding));
 }
 
 void Keeper::compare_and_swap(cluster::Revision expected, const cluster::Configuration& next) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   post(swap_request(order_.founding, expected, next));
 }
 
@@ -227,7 +227,7 @@ void Keeper::post(const Request& request) {
 // Only the destructor stops an order without giving another.
 void Keeper::work() {
   for (;;) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const Order order = order_;
     if (order.replaced.stop_requested()) return;
     lock.unlock();

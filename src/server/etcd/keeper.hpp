@@ -2,6 +2,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "base/mutex.hpp"
 #include "cluster/register.hpp"
 #include "etcd/home.hpp"
 #include "etcd/seats.hpp"
@@ -49,7 +50,7 @@ class Keeper final : public cluster::Register {
 
   void give(Order order);
   // Needs the mutex.
-  void post(const Request& request);
+  void post(const Request& request) STRAKE_REQUIRES(mutex_);
   void work();
 
   const cluster::Address self_;
@@ -57,10 +58,11 @@ class Keeper final : public cluster::Register {
   const Events events_;
   const Home home_;
 
-  std::mutex mutex_;  // Guards the next three.
-  std::vector<cluster::Address> members_;
-  Order order_;
-  Gateway* seated_ = nullptr;  // Leads to the voter of that order, while it has a seat.
+  Mutex mutex_;
+  std::vector<cluster::Address> members_ STRAKE_GUARDED_BY(mutex_);
+  Order order_ STRAKE_GUARDED_BY(mutex_);
+  // Leads to the voter of that order, while it has a seat.
+  Gateway* seated_ STRAKE_GUARDED_BY(mutex_) = nullptr;
 
   std::condition_variable_any resting_;
   std::jthread thread_;

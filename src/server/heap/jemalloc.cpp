@@ -12,7 +12,6 @@
 #include <cstdint>
 #include <cstdlib>
 #include <fstream>
-#include <mutex>
 #include <string_view>
 #include <system_error>
 #include <thread>
@@ -23,6 +22,7 @@
 #include <strake/errors.hpp>
 
 #include "base/check.hpp"
+#include "base/mutex.hpp"
 #include "base/priority.hpp"
 #include "heap/ready_memory.hpp"
 
@@ -52,7 +52,7 @@ class Frontier {
   explicit Frontier(std::size_t lead) : lead_(lead) {}
 
   void* take(std::size_t size, std::size_t alignment) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     taken_ += size;
     if (size + alignment > region_size / 8) return map(size, alignment);
     if (now_.next == nullptr || align_up(now_.next, alignment) + size > now_.end) {
@@ -66,7 +66,7 @@ class Frontier {
   }
 
   [[noreturn]] void touch_ahead() {
-    for (std::unique_lock lock(mutex_);;) {
+    for (MutexLock lock(mutex_);;) {
       const bool now_done = now_.touched == now_.end;
       if (now_done && spare_.next == nullptr && now_.lead() < wanted_lead()) spare_ = new_region();
       Region& region = now_done ? spare_ : now_;
@@ -107,14 +107,16 @@ class Frontier {
   }
 
   // A small server stays small.
-  [[nodiscard]] std::size_t wanted_lead() const { return std::min(taken_ / 2, lead_); }
+  [[nodiscard]] std::size_t wanted_lead() const STRAKE_REQUIRES(mutex_) {
+    return std::min(taken_ / 2, lead_);
+  }
 
   const std::size_t lead_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable behind_;
-  Region now_;
-  Region spare_;
-  std::size_t taken_ = 0;
+  Region now_ STRAKE_GUARDED_BY(mutex_);
+  Region spare_ STRAKE_GUARDED_BY(mutex_);
+  std::size_t taken_ STRAKE_GUARDED_BY(mutex_) = 0;
 };
 
 Frontier* frontier = nullptr;  // Never destroyed: its thread outlives main().

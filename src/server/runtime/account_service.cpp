@@ -30,13 +30,13 @@ AccountService::AccountService(const Folder& folder, const Store& store, Account
                                 [this, &alarm] { alarm.guard([this] { run(); }); })) {}
 
 AccountService::~AccountService() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   stopping_ = true;
   changed_.notify_one();
 }
 
 void AccountService::submit(AccountRequest request, Reply reply) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   jobs_.push_back({std::move(request), std::move(reply)});
   changed_.notify_one();
 }
@@ -56,8 +56,9 @@ void AccountService::run() {
 }
 
 std::optional<AccountService::Job> AccountService::next_job() {
-  std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, check_interval, [&] { return stopping_ || !jobs_.empty(); });
+  MutexLock lock(mutex_);
+  changed_.wait_for(lock, check_interval,
+                    [&]() STRAKE_REQUIRES(mutex_) { return stopping_ || !jobs_.empty(); });
   if (stopping_ || jobs_.empty()) return std::nullopt;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();

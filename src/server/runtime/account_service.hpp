@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "accounts/account_request.hpp"
+#include "base/mutex.hpp"
 #include "runtime/active_accounts.hpp"
 #include "runtime/server_health.hpp"
 #include "runtime/service_host.hpp"
@@ -51,9 +52,9 @@ class AccountService {
   bool imported_;
   std::set<std::string> revoked_salts_;  // So that an add which is sent twice revives none.
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable changed_;
-  std::deque<Job> jobs_;
+  std::deque<Job> jobs_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<bool> stopping_ = false;
   std::jthread thread_;
 };

@@ -6,7 +6,7 @@ ActiveAccounts::Finding ActiveAccounts::verify(const std::string& name, std::str
                                                const std::function<void(Role)>& admit) const {
   // An unknown name costs the same work, so the time taken does not tell which names exist.
   static const Account nobody = make_account(new_keys(), "", Role::read_only, new_salt());
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = accounts_.by_name.find(name);
   const bool known = found != accounts_.by_name.end();
   if (!proves(secret, known ? found->second : nobody) || !known) return Finding::denied;
@@ -16,12 +16,12 @@ ActiveAccounts::Finding ActiveAccounts::verify(const std::string& name, std::str
 }
 
 void ActiveAccounts::begin(const AccountRecord& record) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto* revoked = std::get_if<AccountRevoked>(&record.change)) revoking_ = revoked->name;
 }
 
 void ActiveAccounts::end(const AccountRecord& record, bool durable) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (durable) apply_record(accounts_, record);
   revoking_.reset();
 }

@@ -1,8 +1,8 @@
 #pragma once
 #include <functional>
-#include <mutex>
 
 #include "accounts/accounts.hpp"
+#include "base/mutex.hpp"
 
 namespace strake::server {
 
@@ -21,15 +21,16 @@ class ActiveAccounts {
   [[nodiscard]] Finding verify(const std::string& name, std::string_view secret,
                                const std::function<void(Role)>& admit) const;
 
-  // The rest is for the one thread that changes them, one record at a time.
-  [[nodiscard]] const Accounts& accounts() const { return accounts_; }
+  // The rest is for the one thread that changes them, one record at a time. So that one may read
+  // them without the mutex.
+  [[nodiscard]] const Accounts& accounts() const STRAKE_UNCHECKED { return accounts_; }
   void begin(const AccountRecord& record);
   void end(const AccountRecord& record, bool durable);
 
  private:
-  mutable std::mutex mutex_;
-  Accounts accounts_;
-  std::optional<std::string> revoking_;
+  mutable Mutex mutex_;
+  Accounts accounts_ STRAKE_GUARDED_BY(mutex_);
+  std::optional<std::string> revoking_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::server

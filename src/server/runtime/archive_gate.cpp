@@ -29,7 +29,7 @@ void end_problem(std::optional<std::string>& problem, const char* news) {
 }  // namespace
 
 void ArchiveGate::open(CommitNumber recovered, std::uint64_t revision, bool clients_wait) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   open_ = true;
   const Time now = clock_.now();
   if (!stuck_) heard_ = now;
@@ -39,14 +39,14 @@ void ArchiveGate::open(CommitNumber recovered, std::uint64_t revision, bool clie
 }
 
 void ArchiveGate::close() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   closed_ = true;
   clock_.wake_all();
 }
 
 void ArchiveGate::on_news() {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     news_ = true;
   }
   clock_.wake_all();
@@ -54,13 +54,13 @@ void ArchiveGate::on_news() {
 
 void ArchiveGate::on_force_ended() {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
   }  // Or the archiver could miss it on its way to sleep.
   clock_.wake_all();
 }
 
 void ArchiveGate::let_through(CommitNumber commit) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!open_ || commit <= let_through_) return;
   const Time now = clock_.now();
   const Time since = now - wait_ended_ < straight_after ? wait_began_ : now;
@@ -72,7 +72,8 @@ void ArchiveGate::let_through(CommitNumber commit) {
 void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline) {
   wanted_ = commit;
   clock_.wake_all();
-  sleep_until(lock, deadline, [&] { return !holding_ || archived_ >= commit; });
+  sleep_until(lock, deadline,
+              [&]() STRAKE_REQUIRES(mutex_) { return !holding_ || archived_ >= commit; });
   let_through_ = commit;
   if (archived_ >= commit || closed_) return;
   holding_ = false;
@@ -80,7 +81,7 @@ void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, 
 }
 
 std::optional<std::string> ArchiveGate::let_change_through(std::uint64_t revision) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!open_ || wait_for_change(lock, revision, now() + longest_change_wait)) {
     return std::nullopt;
   }
@@ -93,7 +94,8 @@ bool ArchiveGate::wait_for_change(std::unique_lock<std::mutex>& lock, std::uint6
                                   Time deadline) {
   wanted_revision_ = std::max(wanted_revision_, revision);
   clock_.wake_all();
-  sleep_until(lock, deadline, [&] { return stuck_ || archived_revision_ >= revision; });
+  sleep_until(lock, deadline,
+              [&]() STRAKE_REQUIRES(mutex_) { return stuck_ || archived_revision_ >= revision; });
   let_through_revision_ = std::max(let_through_revision_, revision);
   if (archived_revision_ >= revision) return true;
   if (!closed_) set_problem(behind_, behind);
@@ -101,12 +103,12 @@ bool ArchiveGate::wait_for_change(std::unique_lock<std::mutex>& lock, std::uint6
 }
 
 bool ArchiveGate::is_open() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return open_;
 }
 
 bool ArchiveGate::is_stuck() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return stuck_.has_value();
 }
 
@@ -117,23 +119,25 @@ void ArchiveGate::note_silence() {
 }
 
 void ArchiveGate::before_backup() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!open_) return;
   const std::uint64_t mine = ++announced_;
   clock_.wake_all();
-  sleep_until(lock, now() + longest_backup_wait, [&] { return prepared_ >= mine; });
+  sleep_until(lock, now() + longest_backup_wait,
+              [&]() STRAKE_REQUIRES(mutex_) { return prepared_ >= mine; });
 }
 
 void ArchiveGate::on_backup(CommitNumber commit) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!open_) return;
   backup_ = std::max(backup_.value_or(0), commit);
   clock_.wake_all();
-  sleep_until(lock, now() + longest_backup_wait, [this] { return !backup_; });
+  sleep_until(lock, now() + longest_backup_wait,
+              [this]() STRAKE_REQUIRES(mutex_) { return !backup_; });
 }
 
 void ArchiveGate::add_to(core::HostReport& report) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!open_) return;
   note_silence();
   report.archive = status_;
@@ -143,8 +147,8 @@ void ArchiveGate::add_to(core::HostReport& report) {
 }
 
 bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
-  std::unique_lock lock(mutex_);
-  sleep_until(lock, now() + rest, [&] {
+  MutexLock lock(mutex_);
+  sleep_until(lock, now() + rest, [&]() STRAKE_REQUIRES(mutex_) {
     const bool wanted = news_ || archived_ < wanted_ || archived_revision_ < wanted_revision_;
     return closed_ || backup_ || prepared_ < announced_ || (eager && wanted);
   });
@@ -153,29 +157,29 @@ bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
 }
 
 std::uint64_t ArchiveGate::announced() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return announced_;
 }
 
 void ArchiveGate::on_prepared(std::uint64_t backups) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   prepared_ = std::max(prepared_, backups);
   clock_.wake_all();
 }
 
 std::optional<CommitNumber> ArchiveGate::backup() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return backup_;
 }
 
 void ArchiveGate::on_backup_noted(CommitNumber commit) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (backup_ == commit) backup_.reset();
   clock_.wake_all();
 }
 
 void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool quick) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   archived_ = status_.through = through;
   archived_revision_ = revision;
   heard_ = now();
@@ -192,7 +196,7 @@ void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool
 }
 
 void ArchiveGate::await_log(const std::function<bool()>& done) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!done()) {
     clock_.sleep(lock, now() + longest_silence / 100);
     if (!stuck_) heard_ = now();
@@ -200,7 +204,7 @@ void ArchiveGate::await_log(const std::function<bool()>& done) {
 }
 
 void ArchiveGate::on_failure(const std::string& reason) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   set_problem(stuck_, "the archive is stuck: " + reason);
   archived_.reset();
   archived_revision_ = 0;
@@ -210,14 +214,14 @@ void ArchiveGate::on_failure(const std::string& reason) {
 }
 
 void ArchiveGate::on_gap(CommitNumber end) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(counted_gap_, end) == end) return;
   ++status_.gaps;
   spdlog::warn("no restore can cross the archive's gap that ends at commit {}", end);
 }
 
 void ArchiveGate::on_survey(std::optional<std::string> problem) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (problem) {
     set_problem(gap_, *std::move(problem));
   } else {

@@ -1,7 +1,7 @@
 #pragma once
 #include <condition_variable>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "core/host_services.hpp"
 #include "store/log_tail.hpp"
 
@@ -76,39 +76,42 @@ class ArchiveGate final : public storage::LogTail::Listener {
 
  private:
   template <class Done>
-  void sleep_until(std::unique_lock<std::mutex>& lock, Time deadline, Done done) {
+  void sleep_until(std::unique_lock<std::mutex>& lock, Time deadline, Done done)
+      STRAKE_REQUIRES(mutex_) {
     while (!done() && now() < deadline) clock_.sleep(lock, deadline);
   }
-  void wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline);
+  void wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline)
+      STRAKE_REQUIRES(mutex_);
   [[nodiscard]] bool wait_for_change(std::unique_lock<std::mutex>& lock, std::uint64_t revision,
-                                     Time deadline);
-  void note_silence();
+                                     Time deadline) STRAKE_REQUIRES(mutex_);
+  void note_silence() STRAKE_REQUIRES(mutex_);
 
   Clock real_clock_;
   Clock& clock_;
-  std::mutex mutex_;  // Guards all of the rest.
-  bool open_ = false;
-  bool closed_ = false;
-  bool news_ = false;
-  bool holding_ = true;  // Whether commits wait.
-  CommitNumber wanted_ = 0;
-  CommitNumber let_through_ = 0;
-  std::optional<CommitNumber> archived_;  // Nothing while it is in doubt.
-  std::uint64_t wanted_revision_ = 0;     // These three are the same for the accounts.
-  std::uint64_t let_through_revision_ = 0;
-  std::uint64_t archived_revision_ = 0;
-  Time wait_began_;
-  Time wait_ended_;
-  Time heard_ = never;
-  std::uint64_t announced_ = 0;  // Both count backups.
-  std::uint64_t prepared_ = 0;
-  std::optional<CommitNumber> backup_;
+  Mutex mutex_;
+  bool open_ STRAKE_GUARDED_BY(mutex_) = false;
+  bool closed_ STRAKE_GUARDED_BY(mutex_) = false;
+  bool news_ STRAKE_GUARDED_BY(mutex_) = false;
+  bool holding_ STRAKE_GUARDED_BY(mutex_) = true;  // Whether commits wait.
+  CommitNumber wanted_ STRAKE_GUARDED_BY(mutex_) = 0;
+  CommitNumber let_through_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::optional<CommitNumber> archived_ STRAKE_GUARDED_BY(mutex_);  // Nothing while it is in doubt.
+  // These three are the same for the accounts.
+  std::uint64_t wanted_revision_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t let_through_revision_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t archived_revision_ STRAKE_GUARDED_BY(mutex_) = 0;
+  Time wait_began_ STRAKE_GUARDED_BY(mutex_);
+  Time wait_ended_ STRAKE_GUARDED_BY(mutex_);
+  Time heard_ STRAKE_GUARDED_BY(mutex_) = never;
+  std::uint64_t announced_ STRAKE_GUARDED_BY(mutex_) = 0;  // Both count backups.
+  std::uint64_t prepared_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::optional<CommitNumber> backup_ STRAKE_GUARDED_BY(mutex_);
 
-  core::HostReport::Archive status_;
-  std::optional<CommitNumber> counted_gap_;
-  std::optional<std::string> stuck_;
-  std::optional<std::string> behind_;
-  std::optional<std::string> gap_;
+  core::HostReport::Archive status_ STRAKE_GUARDED_BY(mutex_);
+  std::optional<CommitNumber> counted_gap_ STRAKE_GUARDED_BY(mutex_);
+  std::optional<std::string> stuck_ STRAKE_GUARDED_BY(mutex_);
+  std::optional<std::string> behind_ STRAKE_GUARDED_BY(mutex_);
+  std::optional<std::string> gap_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::server

@@ -1,9 +1,8 @@
 #include "runtime/complaints.hpp"
 
-#include <mutex>
-
 #include <spdlog/spdlog.h>
 
+#include "base/mutex.hpp"
 #include "base/time.hpp"
 
 namespace strake::server {
@@ -15,11 +14,11 @@ constexpr unsigned lines_per_period = 20;
 }  // namespace
 
 void complain(std::string_view address, std::string_view reason) {
-  static std::mutex mutex;
+  static Mutex mutex;
   static Time period_end;
   static unsigned lines = 0;
 
-  const std::scoped_lock lock(mutex);
+  const MutexLock lock(mutex);
   if (const Time now = LeaseClock::now(); now >= period_end) {
     period_end = now + period;
     lines = 0;

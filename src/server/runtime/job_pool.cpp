@@ -8,13 +8,13 @@
 namespace strake::server {
 
 JobPool::JobPool(Settings settings) : settings_(settings) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   sleepers_.reserve(settings.most_threads);
   start_thread(settings.priority);
 }
 
 void JobPool::post(Job job) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (stopping_) return;
   jobs_.push_back(std::move(job));
   if (sleepers_.empty()) return;
@@ -25,7 +25,7 @@ void JobPool::post(Job job) {
 }
 
 void JobPool::stop() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   stopping_ = true;
   const std::deque<Job> dropped = std::exchange(jobs_, {});
   const Threads threads = std::exchange(threads_, {});
@@ -35,7 +35,7 @@ void JobPool::stop() {
 }
 
 std::size_t JobPool::threads() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return threads_.size();
 }
 
@@ -52,7 +52,7 @@ void JobPool::start_thread(Priority priority) {
 
 void JobPool::work(Threads::iterator self) {
   const auto posted = std::make_shared<Signal>();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!stopping_) {
     if (jobs_.empty()) {
       const Time due = LeaseClock::now() + settings_.longest_idle;

@@ -3,10 +3,10 @@
 #include <functional>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.hpp"
 #include "base/priority.hpp"
 #include "runtime/signal.hpp"
 
@@ -38,19 +38,20 @@ class JobPool {
  private:
   using Threads = std::list<std::jthread>;
 
-  void start_thread(Priority priority);
+  void start_thread(Priority priority) STRAKE_REQUIRES(mutex_);
   void work(Threads::iterator self);
 
   const Settings settings_;
-  std::mutex mutex_;  // Guards the rest.
+  Mutex mutex_;
   // Each thread has its own. Signalling a shared condition variable can wait until the threads that
   // it woke before have run, and those of low priority take milliseconds (journal/83).
-  std::vector<std::shared_ptr<Signal>> sleepers_;
-  std::deque<Job> jobs_;
-  std::size_t idle_ = 0;
-  bool stopping_ = false;
-  Threads threads_;
-  std::jthread retired_;  // The last to have ended, which the next one joins.
+  std::vector<std::shared_ptr<Signal>> sleepers_ STRAKE_GUARDED_BY(mutex_);
+  std::deque<Job> jobs_ STRAKE_GUARDED_BY(mutex_);
+  std::size_t idle_ STRAKE_GUARDED_BY(mutex_) = 0;
+  bool stopping_ STRAKE_GUARDED_BY(mutex_) = false;
+  Threads threads_ STRAKE_GUARDED_BY(mutex_);
+  // The last to have ended, which the next one joins.
+  std::jthread retired_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::server

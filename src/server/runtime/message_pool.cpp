@@ -12,7 +12,7 @@ constexpr std::size_t share = 512 * limits::kib;
 bool MessagePool::cover(Holder& holder, std::size_t kept) {
   const std::size_t wanted = kept > share ? kept - share : 0;
   if (std::exchange(holder.asked_, wanted) == wanted) return true;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (holder.ousted_) return false;
   set_drawn(holder, wanted);
   if (drawn_ <= size_) return true;

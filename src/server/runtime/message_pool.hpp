@@ -1,8 +1,8 @@
 #pragma once
 #include <atomic>
 #include <functional>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "core/shares.hpp"
 
 namespace strake::server {
@@ -48,12 +48,12 @@ class MessagePool {
 
  private:
   bool cover(Holder& holder, std::size_t kept);
-  void set_drawn(Holder& holder, std::size_t drawn);
+  void set_drawn(Holder& holder, std::size_t drawn) STRAKE_REQUIRES(mutex_);
 
   const std::size_t size_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::atomic<std::size_t> drawn_ = 0;
-  core::ByAccount<Holder> drawing_;
+  core::ByAccount<Holder> drawing_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::server

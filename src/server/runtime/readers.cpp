@@ -43,7 +43,7 @@ void Readers::post(serving::Job job) {
 
 bool Readers::is_old(CommitNumber state) {
   const Time now = LeaseClock::now();
-  const std::lock_guard lock(sampling_);
+  const MutexLock lock(sampling_);
   if (now - sampled_ >= between_samples) {
     newest_before_ = std::exchange(newest_then_, store_.newest().commit());
     sampled_ = now;

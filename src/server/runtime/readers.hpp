@@ -1,4 +1,5 @@
 #pragma once
+#include "base/mutex.hpp"
 #include "runtime/job_pool.hpp"
 #include "runtime/view_pace.hpp"
 #include "serving/service.hpp"
@@ -23,10 +24,10 @@ class Readers {
 
   Store& store_;
   ViewPace pace_{[this] { return store_.cleaner_behind(); }};
-  std::mutex sampling_;  // Guards the next three.
-  Time sampled_;
-  CommitNumber newest_then_ = 0;
-  CommitNumber newest_before_ = 0;  // At the sample before that.
+  Mutex sampling_;
+  Time sampled_ STRAKE_GUARDED_BY(sampling_);
+  CommitNumber newest_then_ STRAKE_GUARDED_BY(sampling_) = 0;
+  CommitNumber newest_before_ STRAKE_GUARDED_BY(sampling_) = 0;  // At the sample before that.
   JobPool urgent_;
   JobPool inquiries_;  // For verdicts and the status, which must not wait for a sick page file.
   JobPool old_;

@@ -1,6 +1,5 @@
 #pragma once
-#include <mutex>
-
+#include "base/mutex.hpp"
 #include "protocol/handshake.hpp"
 
 namespace strake::server {
@@ -27,13 +26,13 @@ class Routing {
   // Nobody else uses the state until `use` returns.
   template <class Use>
   auto visit(Use use) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     return use(state_);
   }
 
  private:
-  std::mutex mutex_;
-  State state_;
+  Mutex mutex_;
+  State state_ STRAKE_GUARDED_BY(mutex_);
 };
 
 // The only frame of a member that checks whether another's port for clients can be reached. It is

@@ -12,17 +12,17 @@ constexpr std::chrono::seconds failed_read_counts{10};
 }  // namespace
 
 void ServerHealth::on_monitor(std::string address) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   report_.metrics_address = std::move(address);
 }
 
 void ServerHealth::on_flush(Duration took) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   report_.flushes.add(took);
 }
 
 void ServerHealth::on_keys(const std::optional<std::string>& failure) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (failure) {
     complain(Topic::keys, *failure);
   } else {
@@ -31,12 +31,12 @@ void ServerHealth::on_keys(const std::optional<std::string>& failure) {
 }
 
 void ServerHealth::on_damage(const std::string& message) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   complain(Topic::damage, message);
 }
 
 void ServerHealth::on_read(const std::optional<std::string>& failure) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   last_read_failed_ = failure.has_value();
   if (!failure) return forget_failed_reads();
   read_failed_at_ = LeaseClock::now();
@@ -58,14 +58,14 @@ void ServerHealth::complain(Topic topic, std::string problem) {
 void ServerHealth::on_slow_commit(const std::string& line) { spdlog::warn("{}", line); }
 
 void ServerHealth::set_client_reporter(std::function<void(core::HostReport&)> reporter) {
-  const std::scoped_lock lock(measuring_);
+  const MutexLock lock(measuring_);
   client_reporter_ = std::move(reporter);
 }
 
 core::HostReport ServerHealth::report() {
   core::HostReport report = what_was_told();
   if (addition_) addition_(report);
-  const std::scoped_lock lock(measuring_);
+  const MutexLock lock(measuring_);
   report.threads = thread_times_.measure();
   if (client_reporter_) client_reporter_(report);
   return report;
@@ -73,7 +73,7 @@ core::HostReport ServerHealth::report() {
 
 core::HostReport ServerHealth::what_was_told() {
   const Time long_ago = LeaseClock::now() - stalled;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   forget_failed_reads();
   core::HostReport report = report_;
   for (const auto& [topic, problem] : problems_) report.problems.push_back(problem);

@@ -1,8 +1,8 @@
 #pragma once
 #include <functional>
 #include <map>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "core/host_services.hpp"
 #include "folder/folder.hpp"
 #include "runtime/archive_gate.hpp"
@@ -46,23 +46,23 @@ class ServerHealth final : public core::HostServices {
 
  private:
   enum class Topic : std::uint8_t { damage, reading, keys };
-  void complain(Topic topic, std::string problem);
-  void forget_failed_reads();
+  void complain(Topic topic, std::string problem) STRAKE_REQUIRES(mutex_);
+  void forget_failed_reads() STRAKE_REQUIRES(mutex_);
 
   const Folder& folder_;
   WatchedDisk& disk_;
   const Addition addition_;
   ArchiveGate archive_;
 
-  std::mutex measuring_;  // Guards these two, which are too slow for the log's thread to wait for.
-  ThreadTimes thread_times_;
-  std::function<void(core::HostReport&)> client_reporter_;
+  Mutex measuring_;  // Guards these two, which are too slow for the log's thread to wait for.
+  ThreadTimes thread_times_ STRAKE_GUARDED_BY(measuring_);
+  std::function<void(core::HostReport&)> client_reporter_ STRAKE_GUARDED_BY(measuring_);
 
-  std::mutex mutex_;  // Guards the rest.
-  core::HostReport report_;
-  std::map<Topic, std::string> problems_;
-  bool last_read_failed_ = false;
-  Time read_failed_at_;
+  Mutex mutex_;
+  core::HostReport report_ STRAKE_GUARDED_BY(mutex_);
+  std::map<Topic, std::string> problems_ STRAKE_GUARDED_BY(mutex_);
+  bool last_read_failed_ STRAKE_GUARDED_BY(mutex_) = false;
+  Time read_failed_at_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::server

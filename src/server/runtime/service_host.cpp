@@ -45,8 +45,8 @@ ServiceHost::~ServiceHost() {
   timer_->stop();
   dismiss_all({protocol::Cause::unavailable, "the server is stopping; try again once it is back"});
   {
-    std::unique_lock lock(mutex_);
-    emptied_.wait(lock, [this] { return connections_.empty(); });
+    MutexLock lock(mutex_);
+    emptied_.wait(lock, [this]() STRAKE_REQUIRES(mutex_) { return connections_.empty(); });
   }
   readers_.stop();
   server_health_.set_client_reporter(nullptr);
@@ -57,19 +57,19 @@ void ServiceHost::admit(IncomingClient incoming_client, const protocol::Hello& h
   const std::uint64_t id = ++last_connection_;
   const auto connection = std::make_shared<Connection>(id, std::move(incoming_client), *this);
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     connections_[id] = connection;
   }
   connection->open(hello, seats);
 }
 
 ServiceHost::Connections ServiceHost::connections() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return connections_;
 }
 
 void ServiceHost::forget(std::uint64_t connection, bool said_goodbye) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   connections_.erase(connection);
   if (!said_goodbye) last_lost_ = now();
   note_if_empty();
@@ -105,7 +105,7 @@ void ServiceHost::recall(const protocol::Failure& notice, std::function<void(Tim
   recall_notice_ = notice;
   recalling_ = true;
   resume();
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   on_gone_ = std::move(on_gone);
   note_if_empty();
 }

@@ -1,8 +1,8 @@
 #pragma once
 #include <condition_variable>
-#include <mutex>
 
 #include "base/containers.hpp"
+#include "base/mutex.hpp"
 #include "runtime/incoming_client.hpp"
 #include "runtime/message_pool.hpp"
 #include "runtime/readers.hpp"
@@ -98,7 +98,7 @@ class ServiceHost final : private serving::Host {
   [[nodiscard]] Connections connections();
   void forget(std::uint64_t connection, bool said_goodbye);
   // Needs the mutex.
-  void note_if_empty();
+  void note_if_empty() STRAKE_REQUIRES(mutex_);
 
   static thread_local Woken* woken_by_this_thread;
 
@@ -117,11 +117,11 @@ class ServiceHost final : private serving::Host {
   const std::shared_ptr<Timer> timer_;
   serving::Service service_;
 
-  std::mutex mutex_;  // Guards the rest.
+  Mutex mutex_;
   std::condition_variable emptied_;
-  Connections connections_;
-  Time last_lost_ = Time::min();
-  std::function<void(Time)> on_gone_;
+  Connections connections_ STRAKE_GUARDED_BY(mutex_);
+  Time last_lost_ STRAKE_GUARDED_BY(mutex_) = Time::min();
+  std::function<void(Time)> on_gone_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::server

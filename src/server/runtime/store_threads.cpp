@@ -76,14 +76,14 @@ void StoreThreads::read_for_commits() {
   set_priority(Priority::background);
   while (!stopping_ && !alarm_.sounded()) {
     if (store_.read_for_commits()) continue;
-    const std::scoped_lock lock(resting_);
+    const MutexLock lock(resting_);
     if (!stopping_) std::this_thread::sleep_for(maintainer_rest / maintainers);
   }
 }
 
 void StoreThreads::log_damage() {
-  const std::unique_lock lock(logging_, std::try_to_lock);
-  if (!lock) return;
+  if (!logging_.try_lock()) return;
+  const MutexLock lock(logging_, std::adopt_lock);
   const std::string damage = store_.status().damage;
   if (damage == std::exchange(logged_damage_, damage)) return;
   if (damage.empty()) return spdlog::info("no page is known to be damaged any more");

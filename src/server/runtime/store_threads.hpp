@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/alarm.hpp"
+#include "base/mutex.hpp"
 #include "runtime/server_health.hpp"
 #include "runtime/signal.hpp"
 #include "store/log_driver.hpp"
@@ -45,9 +46,9 @@ class StoreThreads final : private LogDriver::Host {
   Alarm& alarm_;
   Signal index_wanted_;
   LogDriver driver_{store_, *this};
-  std::mutex resting_;  // Idle readers take turns to look for work.
-  std::mutex logging_;  // Guards the next.
-  std::string logged_damage_;
+  Mutex resting_;  // Idle readers take turns to look for work.
+  Mutex logging_;
+  std::string logged_damage_ STRAKE_GUARDED_BY(logging_);
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;
 };

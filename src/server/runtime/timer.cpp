@@ -28,7 +28,7 @@ void Timer::set(Time due) {
 
 void Timer::stop() {
   leave();
-  const std::scoped_lock lock(ringing_);
+  const MutexLock lock(ringing_);
   ring_ = nullptr;
 }
 
@@ -38,7 +38,7 @@ void Timer::run(Reasons /*reasons*/) {
     if (LeaseClock::now() < due_.load()) return;
     due_ = never;
   }
-  const std::scoped_lock lock(ringing_);
+  const MutexLock lock(ringing_);
   if (ring_) ring_();
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 #include <functional>
-#include <mutex>
 
 #include "base/latch.hpp"
+#include "base/mutex.hpp"
 #include "base/time.hpp"
 #include "runtime/workers.hpp"
 
@@ -25,8 +25,8 @@ class Timer final : public Task {
   const Descriptor clock_;
   Latch setting_;  // Keeps `clock_` and `due_` alike.
   std::atomic<Time> due_ = never;
-  std::mutex ringing_;  // Guards `ring_`.
-  std::function<void()> ring_;
+  Mutex ringing_;
+  std::function<void()> ring_ STRAKE_GUARDED_BY(ringing_);
 };
 
 }  // namespace strake::server

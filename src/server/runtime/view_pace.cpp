@@ -32,10 +32,10 @@ Time ViewPace::due_for(std::size_t pages, bool bulk) {
 }
 
 void ViewPace::take_turn(const std::function<void()>& read, std::size_t pages, Time due) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::uint64_t ticket = tickets_++;
   waiting_.insert(ticket);
-  const auto must_wait = [&](Time now) {
+  const auto must_wait = [&](Time now) STRAKE_REQUIRES(mutex_) {
     return now < due && (behind_() || now < yielding_until_) &&
            (reading_ > 0 || now < rested_ || *waiting_.begin() != ticket);
   };
@@ -61,7 +61,7 @@ void ViewPace::take_turn(const std::function<void()>& read, std::size_t pages, T
 
 void ViewPace::note_urgent_read(Duration took, std::size_t pages) {
   const Time now = LeaseClock::now();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (reading_ == 0 && last_ended_ < now - took) return usual_.note(pages, took, now);
   if (took < std::max(slow_read, 2 * usual_.of(pages, now))) return;
   // Reads that were held up together count once.
@@ -75,7 +75,7 @@ void ViewPace::note_urgent_read(Duration took, std::size_t pages) {
 }
 
 void ViewPace::stop() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   stopped_ = true;
   changed_.notify_all();
 }

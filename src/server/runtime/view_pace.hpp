@@ -2,9 +2,9 @@
 #include <array>
 #include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <set>
 
+#include "base/mutex.hpp"
 #include "base/time.hpp"
 
 namespace strake::server {
@@ -43,19 +43,20 @@ class ViewPace {
   };
 
   const std::function<bool()> behind_;
-  std::mutex mutex_;  // Guards the rest.
+  Mutex mutex_;
   std::condition_variable changed_;
-  unsigned reading_ = 0;
-  std::uint64_t begun_ = 0;
-  Time last_ended_;
-  std::uint64_t tickets_ = 0;  // Turns go in the order of arrival.
-  std::set<std::uint64_t> waiting_;
-  UsualTimes usual_;
-  Time rested_;
-  Time held_up_until_;  // When the last slow read ended.
-  Time made_up_at_;     // When quick reads will have made up for the slow ones.
-  Time yielding_until_;
-  bool stopped_ = false;
+  unsigned reading_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t begun_ STRAKE_GUARDED_BY(mutex_) = 0;
+  Time last_ended_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t tickets_ STRAKE_GUARDED_BY(mutex_) = 0;  // Turns go in the order of arrival.
+  std::set<std::uint64_t> waiting_ STRAKE_GUARDED_BY(mutex_);
+  UsualTimes usual_ STRAKE_GUARDED_BY(mutex_);
+  Time rested_ STRAKE_GUARDED_BY(mutex_);
+  Time held_up_until_ STRAKE_GUARDED_BY(mutex_);  // When the last slow read ended.
+  // When quick reads will have made up for the slow ones.
+  Time made_up_at_ STRAKE_GUARDED_BY(mutex_);
+  Time yielding_until_ STRAKE_GUARDED_BY(mutex_);
+  bool stopped_ STRAKE_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace strake::server

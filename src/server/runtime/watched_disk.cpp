@@ -7,13 +7,13 @@ class WatchedDisk::Call {
  public:
   Call(WatchedDisk& disk, std::string_view name) : disk_(disk) {
     const Begun begun{LeaseClock::now(), name.substr(0, name.find('/'))};
-    const std::scoped_lock lock(disk_.mutex_);
+    const MutexLock lock(disk_.mutex_);
     place_ = disk_.calls_.insert(disk_.calls_.end(), begun);
   }
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
   ~Call() {
-    const std::scoped_lock lock(disk_.mutex_);
+    const MutexLock lock(disk_.mutex_);
     disk_.calls_.erase(place_);
   }
 
@@ -70,7 +70,7 @@ class WatchedDisk::WatchedFile final : public File {
 
 std::set<std::string> WatchedDisk::busy_since(Time time) {
   std::set<std::string> folders;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Begun& call : calls_) {
     if (call.time < time) folders.emplace(call.folder);
   }

@@ -1,8 +1,8 @@
 #pragma once
 #include <list>
-#include <mutex>
 #include <set>
 
+#include "base/mutex.hpp"
 #include "store/disk.hpp"
 
 namespace strake::server {
@@ -44,8 +44,8 @@ class WatchedDisk final : public Disk {
   [[nodiscard]] std::unique_ptr<File> watch(std::unique_ptr<File> file, const std::string& name);
 
   Disk& disk_;
-  std::mutex mutex_;  // Guards the next.
-  std::list<Begun> calls_;
+  Mutex mutex_;
+  std::list<Begun> calls_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::server

@@ -3,7 +3,7 @@
 namespace strake::storage {
 
 void Backlog::add(const Entry& entry) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   changes_.insert(changes_.end(), entry.changes.begin(), entry.changes.end());
   const std::uint64_t growth = entry.growth + entry.left_behind;
   marks_.push_back(
@@ -16,7 +16,7 @@ void Backlog::add(const Entry& entry) {
 }
 
 std::optional<Backlog::Batch> Backlog::take(std::size_t limit) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto begin = changes_.begin() + static_cast<std::ptrdiff_t>(next_ - front_);
   const auto count = std::min(changes_.end() - begin, static_cast<std::ptrdiff_t>(limit));
   if (count == 0) return std::nullopt;
@@ -25,14 +25,14 @@ std::optional<Backlog::Batch> Backlog::take(std::size_t limit) {
 }
 
 void Backlog::hand_back(const Batch& batch, bool cleaned) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   batches_out_.erase(batches_out_.find(batch.first));
   if (!cleaned) next_ = std::min(next_, batch.first);
   advance();
 }
 
 Backlog::Batch Backlog::peek(std::uint64_t from, std::size_t limit) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   from = std::max(from, front_);
   const auto begin = changes_.begin() + static_cast<std::ptrdiff_t>(from - front_);
   return {from,
@@ -52,7 +52,7 @@ void Backlog::advance() {
 }
 
 ReplayPoint Backlog::cleaned() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return cleaned_;
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 #include <atomic>
 #include <deque>
-#include <mutex>
 #include <set>
 
+#include "base/mutex.hpp"
 #include "store/log/records.hpp"
 
 namespace strake::storage {
@@ -61,15 +61,15 @@ class Backlog {
     std::uint64_t large_weight = 0;
   };
 
-  void advance();
+  void advance() STRAKE_REQUIRES(mutex_);
 
-  mutable std::mutex mutex_;
-  std::deque<Change> changes_;
-  std::deque<Mark> marks_;
-  std::uint64_t front_ = 0;  // The position of changes_.front().
-  std::uint64_t next_ = 0;   // Where the next batch begins.
-  std::multiset<std::uint64_t> batches_out_;
-  ReplayPoint cleaned_;
+  mutable Mutex mutex_;
+  std::deque<Change> changes_ STRAKE_GUARDED_BY(mutex_);
+  std::deque<Mark> marks_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t front_ STRAKE_GUARDED_BY(mutex_) = 0;  // The position of changes_.front().
+  std::uint64_t next_ STRAKE_GUARDED_BY(mutex_) = 0;   // Where the next batch begins.
+  std::multiset<std::uint64_t> batches_out_ STRAKE_GUARDED_BY(mutex_);
+  ReplayPoint cleaned_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<std::uint64_t> weight_ = 0;
   std::atomic<std::uint64_t> growth_ = 0;
   std::atomic<std::uint64_t> large_weight_ = 0;

@@ -52,7 +52,7 @@ Ballast::Ballast(Directory folder)
 
 // The first piece stays, to show the next run that the others have been used.
 bool Ballast::give_way() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (unsigned piece = pieces - 1; piece > 0 && !write_lost_; --piece) {
     if (!folder_.remove(name_of(piece))) continue;
     used_ = true;
@@ -65,9 +65,10 @@ bool Ballast::give_way() {
 }
 
 void Ballast::restore() {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!mutex_.try_lock()) return;
+  const MutexLock lock(mutex_, std::adopt_lock);
   const Time now = LeaseClock::now();
-  if (!lock || (looked_ && now - *looked_ < between_looks)) return;
+  if (looked_ && now - *looked_ < between_looks) return;
   looked_ = now;
   const bool shared = is_shared(folder_.try_open(name_of(0), O_RDONLY));
   if (whole_ && !shared) return;

@@ -1,7 +1,7 @@
 #pragma once
 #include <atomic>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "base/time.hpp"
 #include "store/directory.hpp"
 
@@ -31,10 +31,10 @@ class Ballast {
  private:
   const Directory folder_;
   std::atomic<bool> used_ = false;
-  std::mutex mutex_;  // Guards the files, and the rest.
-  bool whole_ = false;
-  bool write_lost_ = false;
-  std::optional<Time> looked_;
+  Mutex mutex_;  // Guards the files, and the rest.
+  bool whole_ STRAKE_GUARDED_BY(mutex_) = false;
+  bool write_lost_ STRAKE_GUARDED_BY(mutex_) = false;
+  std::optional<Time> looked_ STRAKE_GUARDED_BY(mutex_);
 };
 
 // Makes a system call, and repeats it while it lacks room and `ballast`, which may be null, gives

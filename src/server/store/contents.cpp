@@ -93,17 +93,17 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
 }
 
 Snapshot Contents::publish() {
-  // Only this thread changes `newest_`. The former state is dropped outside the lock.
-  if (!newest_ || newest_->commit() != last_commit_) {
+  // The former state is dropped outside the lock.
+  if (!published() || published()->commit() != last_commit_) {
     std::optional state = snapshots->pin(last_commit_);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     newest_.swap(state);
   }
-  return *newest_;
+  return *published();
 }
 
 Snapshot Contents::newest() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return *newest_;
 }
 

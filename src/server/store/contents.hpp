@@ -1,4 +1,5 @@
 #pragma once
+#include "base/mutex.hpp"
 #include "store/backlog.hpp"
 #include "store/log/reassembler.hpp"
 #include "store/pages/page_limit.hpp"
@@ -51,14 +52,18 @@ class Contents {
   std::atomic<std::uint64_t> admitted_growth = 0;
 
  private:
+  // `newest_` without the mutex, for the one thread that changes it.
+  [[nodiscard]] const std::optional<Snapshot>& published() const STRAKE_UNCHECKED {
+    return newest_;
+  }
   void commit(const Reassembled& whole, Backlog::Entry& entry, bool serving, bool admitted);
 
   const std::uint64_t small_commit_bytes_;
   Reassembler reassembler_;
   CommitNumber last_commit_;
   std::atomic<std::uint64_t> unfinished_bytes_ = 0;
-  mutable std::mutex mutex_;
-  std::optional<Snapshot> newest_;
+  mutable Mutex mutex_;
+  std::optional<Snapshot> newest_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::storage

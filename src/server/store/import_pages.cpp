@@ -23,7 +23,7 @@ Admission import_pages(std::span<const std::pair<PageId, Page>> pages, Contents&
   }
   {
     // Like a commit, it leaves the room that is kept for a full disk.
-    const std::lock_guard lock(space.admitting);
+    const MutexLock lock(space.admitting);
     if (const Admission room = space.check(demand); room != Admission::granted) return room;
   }
   const auto list = [&](const Image& image, Location location) {

@@ -38,7 +38,7 @@ void LogDriver::force() {
 }
 
 void LogDriver::index() {
-  const std::scoped_lock lock(indexing_);
+  const Latched latched(indexing_);
   is_indexing_ = true;
   if (auto forced = store_.index()) host_.publish(std::move(*forced));
   is_indexing_ = false;

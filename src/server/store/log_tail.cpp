@@ -41,13 +41,13 @@ LogTail::LogTail(const Disk& disk, const Segments& segments, const LogWriter& lo
       held_(root.replay) {}
 
 void LogTail::feed(Listener* listener) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   listener_ = listener;
   fed_.clear();
 }
 
 void LogTail::on_sealed(const Group& group) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (listener_ == nullptr) return;
   std::vector<LogRecord> records;
   records.reserve(group.records.size());
@@ -59,7 +59,7 @@ void LogTail::on_sealed(const Group& group) {
 
 void LogTail::on_force_ended(bool failed) {
   if (failed) force_failed_ = true;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (listener_ != nullptr) listener_->on_force_ended();
 }
 
@@ -107,7 +107,7 @@ void LogTail::read_before(const LogExcerpt::Entry& entry,
 }
 
 std::deque<Group> LogTail::fed_from(std::uint64_t address) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   while (!fed_.empty() && fed_.front().begin.address < address) fed_.pop_front();
   return fed_;
 }
@@ -158,7 +158,7 @@ std::optional<LogPoint> LogTail::first_unfinished() const {
 }
 
 bool LogTail::release_or_skip() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const bool skip = std::exchange(left_behind_, false);
   if (skip) {
     next_ = held_.resume;
@@ -170,12 +170,12 @@ bool LogTail::release_or_skip() {
 }
 
 std::optional<ReplayPoint> LogTail::safe_point() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return limit_ == 0 ? std::nullopt : std::optional(held_);
 }
 
 void LogTail::release_through(const ReplayPoint& safe) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (safe.resume.address < held_.resume.address || safe.resume.address > log_.durable()) return;
   held_ = safe;
   next_ = safe.resume;
@@ -183,14 +183,14 @@ void LogTail::release_through(const ReplayPoint& safe) {
 }
 
 bool LogTail::left_behind() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return left_behind_;
 }
 
 ReplayPoint LogTail::releasable(const ReplayPoint& cleaned, bool scarce) {
   if (limit_ == 0) return cleaned;
   const Time now = disk_.steady_now();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::uint64_t held = excess(cleaned.resume.address, held_.resume.address);
   if (pressure_ && held_.resume.address >= pressure_->address) pressure_.reset();
   if (held == 0) return {std::min(held_.commit, cleaned.commit), cleaned.resume};
@@ -207,12 +207,12 @@ ReplayPoint LogTail::releasable(const ReplayPoint& cleaned, bool scarce) {
 }
 
 std::uint64_t LogTail::followed() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return limit_ == 0 ? followed_before_ : std::max(followed_before_, held_.resume.address);
 }
 
 std::uint64_t LogTail::held_bytes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return limit_ == 0 ? 0 : excess(log_.durable(), held_.resume.address);
 }
 

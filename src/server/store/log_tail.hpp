@@ -1,6 +1,7 @@
 #pragma once
 #include <map>
 
+#include "base/mutex.hpp"
 #include "store/log/writer.hpp"
 #include "store/log_excerpt.hpp"
 #include "store/state/root.hpp"
@@ -96,12 +97,12 @@ class LogTail {
   CommitNumber commit_;
   std::map<TransactionId, LogPoint> unfinished_;  // The group of the first part of each.
 
-  mutable std::mutex mutex_;
-  ReplayPoint held_;
-  bool left_behind_ = false;
-  std::optional<Pressure> pressure_;
-  Listener* listener_ = nullptr;
-  std::deque<Group> fed_;  // The newest. Only their bytes have the redo.
+  mutable Mutex mutex_;
+  ReplayPoint held_ STRAKE_GUARDED_BY(mutex_);
+  bool left_behind_ STRAKE_GUARDED_BY(mutex_) = false;
+  std::optional<Pressure> pressure_ STRAKE_GUARDED_BY(mutex_);
+  Listener* listener_ STRAKE_GUARDED_BY(mutex_) = nullptr;
+  std::deque<Group> fed_ STRAKE_GUARDED_BY(mutex_);  // The newest. Only their bytes have the redo.
   std::atomic<bool> force_failed_ = false;
 };
 

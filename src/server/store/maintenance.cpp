@@ -151,7 +151,7 @@ Progress Maintenance::reserve_pages() {
 }
 
 bool Maintenance::shrink_pages() {
-  std::unique_lock lock(space_.admitting);
+  MutexLock lock(space_.admitting);
   const auto size = contents_.file.slabs().begin_shrinking(space_.least_page_file(backlog_limit_));
   lock.unlock();
   if (size) contents_.file.shrink(*size);
@@ -339,7 +339,7 @@ bool Maintenance::remove_spare(bool eager) {
 }
 
 bool Maintenance::shorten_log(const std::function<std::uint64_t()>& least_end) {
-  const std::lock_guard lock(space_.admitting);
+  const MutexLock lock(space_.admitting);
   if (segments_.end() < least_end() + segments_.size()) return false;
   segments_.shorten();
   return true;

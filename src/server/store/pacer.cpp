@@ -24,7 +24,7 @@ bool Pacer::allows(std::uint64_t backlog_target, Written written) {
   const double rate =
       std::max(urgency * most_bytes_per_log_byte, fullness * early_bytes_per_log_byte);
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::uint64_t weight = backlog_.total_weight();
   if (weight - weight_before_idle_steps_ >= batch_) quiet_ = false;
   credit_ += (weight - std::exchange(weight_credited_, weight)) * rate;
@@ -42,7 +42,7 @@ bool Pacer::allows(std::uint64_t backlog_target, Written written) {
 }
 
 void Pacer::note_idle_step() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (backlog_.weight() == 0) quiet_ = false;
   if (++idle_steps_ % quiet_steps_ != 0) return;
   const std::uint64_t weight = backlog_.total_weight();

@@ -1,4 +1,5 @@
 #pragma once
+#include "base/mutex.hpp"
 #include "store/backlog.hpp"
 #include "store/disk_state.hpp"
 
@@ -40,12 +41,12 @@ class Pacer {
   const std::uint64_t batch_;
   const std::uint64_t quiet_steps_;
   const Backlog& backlog_;
-  std::mutex mutex_;
-  double credit_ = 0;
-  std::uint64_t weight_credited_ = 0;
-  Written debited_;
-  std::uint64_t idle_steps_ = 0;
-  std::uint64_t weight_before_idle_steps_ = 0;
+  Mutex mutex_;
+  double credit_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t weight_credited_ STRAKE_GUARDED_BY(mutex_) = 0;
+  Written debited_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t idle_steps_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t weight_before_idle_steps_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::atomic<bool> quiet_ = false;
   std::atomic<DiskState> disk_ = DiskState::quick;
 };

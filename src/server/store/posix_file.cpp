@@ -9,8 +9,8 @@
 
 #include <algorithm>
 #include <array>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "store/frame.hpp"
 
 namespace strake {
@@ -134,7 +134,7 @@ class PosixFile final : public File {
     storage::Blocks memory;
     const auto zeros = memory.get(step);
     std::ranges::fill(zeros, std::byte{});
-    const std::lock_guard lock(appending_);
+    const MutexLock lock(appending_);
     for (std::uint64_t end = storage::round_up(size()); end < wanted;) {
       const std::uint64_t length = std::min(step, storage::round_up(wanted - end));
       const ssize_t wrote = pwrite(file_.get(), zeros.data(), length, static_cast<off_t>(end));
@@ -186,7 +186,7 @@ class PosixFile final : public File {
   Descriptor file_;
   fs::path path_;
   std::shared_ptr<Ballast> ballast_;
-  std::mutex appending_;  // Keeps zeros off the space that another thread has just been given.
+  Mutex appending_;  // Keeps zeros off the space that another thread has just been given.
 };
 
 // Some file systems refuse. Others agree and use the cache anyway, as ext4 does with data=journal.

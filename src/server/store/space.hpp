@@ -1,4 +1,5 @@
 #pragma once
+#include "base/mutex.hpp"
 #include "store/contents.hpp"
 #include "store/state/checkpoints.hpp"
 
@@ -146,7 +147,7 @@ class Space {
   [[nodiscard]] bool full() const;
 
   // Held from a check until its room is reserved, and by whoever shortens the log.
-  std::mutex admitting;
+  Mutex admitting;
   // Set when space is short, until there is room or all that can be reclaimed has been.
   std::atomic<bool> scarce = false;
   // Set for a commit that would be refused, but for the room that a backup can give up.

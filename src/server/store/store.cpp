@@ -96,7 +96,7 @@ void Store::State::reserve_room() {
 }
 
 void Store::State::fail(const char* reason) {
-  const std::lock_guard lock(mutex);
+  const MutexLock lock(mutex);
   if (!failed) failure = reason;
   failed = true;
 }

@@ -84,7 +84,7 @@ Admission Store::admit(std::span<const Redo> parts, bool provisional,
   demand = kept.added_to(demand);
   std::uint64_t leading = 0;
   for (const Redo& part : parts.first(parts.size() - 1)) leading += part.size_for_log();
-  const std::lock_guard lock(state.space.admitting);
+  const MutexLock lock(state.space.admitting);
   if (admission == Admission::granted) admission = state.space.check(demand);
   if (admission == Admission::granted) {
     admission =
@@ -133,7 +133,7 @@ Admission Store::admit_accounts(const AccountRecord& record) {
   const Space::Demand demand{.log = LogWriter::room_for(record),
                              .accounts = revokes ? 0 : encoded_size(record)};
   const bool urgent = revokes || state.contents.ledger.accounts().encoded_bytes() == 0;
-  const std::lock_guard lock(state.space.admitting);
+  const MutexLock lock(state.space.admitting);
   // It leaves room for one restart.
   const bool fits =
       state.log.promised() + demand.log + LogWriter::room_for(0) <= state.segments.writable_end();

@@ -47,14 +47,14 @@ void Store::State::force(std::vector<LogRecord> records,
   Group group = write_group(std::move(records));
   forced_commit = last_commit_in(group, forced_commit);
   await_followers(forced_commit);
-  const std::lock_guard lock(mutex);
+  const MutexLock lock(mutex);
   unindexed.push_back(std::move(group));
 }
 
 void Store::State::cap() {
   Group group = write_group({});
-  const std::lock_guard in_turn(indexing);
-  if (const std::lock_guard lock(mutex); !unindexed.empty()) {
+  const MutexLock in_turn(indexing);
+  if (const MutexLock lock(mutex); !unindexed.empty()) {
     unindexed.push_back(std::move(group));  // Those have yet to get their call.
     return;
   }
@@ -62,7 +62,7 @@ void Store::State::cap() {
 }
 
 std::vector<Group> Store::State::take_unindexed() {
-  const std::lock_guard lock(mutex);
+  const MutexLock lock(mutex);
   return std::exchange(unindexed, {});
 }
 
@@ -120,7 +120,7 @@ bool Store::has_unforced() const {
 std::optional<Forced> Store::index() {
   State& state = *state_;
   return state.unless_failed([&]() -> std::optional<Forced> {
-    const std::lock_guard in_turn(state.indexing);
+    const MutexLock in_turn(state.indexing);
     if (state.replica) return state.replica->log().index();
     const LogPosition before = state.indexed;
     std::vector<Redo> leading_parts;

@@ -1,4 +1,5 @@
 #pragma once
+#include "base/mutex.hpp"
 #include "store/handover.hpp"
 #include "store/maintenance.hpp"
 #include "store/ownership.hpp"
@@ -45,11 +46,13 @@ struct Store::State {
   [[nodiscard]] std::vector<storage::Group> take_unindexed();
   // Holds commits back while the log's disk or the cleaner is behind. A large transaction takes
   // a while to log and to fold, so it counts against another, but hardly against a small one.
-  [[nodiscard]] Admission throttle(bool large, std::uint64_t bytes, storage::Effect effect);
+  [[nodiscard]] Admission throttle(bool large, std::uint64_t bytes, storage::Effect effect)
+      STRAKE_REQUIRES(space.admitting);
   // If the cleaner is out of room, only erasing can help it. That has an allowance on top of what
   // was `held` before it, which a restart, a large commit or a fall of the limit may have left far
   // above the limit. Small erases cannot use up what is allowed for dropping.
-  [[nodiscard]] bool may_erase_beyond(std::uint64_t held, storage::Effect effect);
+  [[nodiscard]] bool may_erase_beyond(std::uint64_t held, storage::Effect effect)
+      STRAKE_REQUIRES(space.admitting);
 
   // After a failure nothing says what is on disk, so only recovery may go on (S4). Later calls
   // repeat the reason, since any thread may be the first to report it.
@@ -86,14 +89,14 @@ struct Store::State {
   std::vector<Epoch> epochs;
   CommitNumber appended_commit = 0;
   CommitNumber forced_commit = 0;
-  std::optional<std::uint64_t> erasing_from;                    // Guarded by `space.admitting`.
-  storage::WriteThrottle write_throttle{options.braking_time};  // Likewise.
+  std::optional<std::uint64_t> erasing_from STRAKE_GUARDED_BY(space.admitting);
+  storage::WriteThrottle write_throttle STRAKE_GUARDED_BY(space.admitting){options.braking_time};
   LogPosition forced = 0;
   LogPosition capped = 0;
   LogPosition indexed = 0;
-  std::mutex indexing;  // Held while groups are applied.
-  std::mutex mutex;     // Guards `unindexed`, and the setting of `failure`.
-  std::vector<storage::Group> unindexed;
+  Mutex indexing;  // Held while groups are applied.
+  Mutex mutex;     // Guards `unindexed`, and the setting of `failure`.
+  std::vector<storage::Group> unindexed STRAKE_GUARDED_BY(mutex);
   std::atomic<std::uint64_t> flushes = 0;
   std::atomic<bool> failed = false;
   std::string failure;

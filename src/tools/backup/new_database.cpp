@@ -84,13 +84,13 @@ void NewDatabase::commit(std::span<const Redo> parts) {
 }
 
 bool NewDatabase::write_log() {
-  const std::scoped_lock lock(flushing_);
+  const MutexLock lock(flushing_);
   return driver_.write() <= now();
 }
 
 Forced NewDatabase::flush() {
   alarm_.rethrow_if_sounded();
-  const std::scoped_lock lock(flushing_);
+  const MutexLock lock(flushing_);
   driver_.flush();
   return forced_;
 }

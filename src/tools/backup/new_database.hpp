@@ -5,6 +5,7 @@
 #include "accounts/accounts.hpp"
 #include "backup/new_folder.hpp"
 #include "base/alarm.hpp"
+#include "base/mutex.hpp"
 #include "store/log_driver.hpp"
 
 namespace strake::backup {
@@ -39,7 +40,10 @@ class NewDatabase final : private LogDriver::Host {
  private:
   Time now() override { return LeaseClock::now(); }
   void wake_indexer() override { driver_.index(); }
-  void publish(Forced forced) override { forced_ = std::move(forced); }
+  void publish(Forced forced) override {
+    flushing_.assume_held();  // The driver runs only in write_log() and flush().
+    forced_ = std::move(forced);
+  }
 
   void admit(std::span<const Redo> parts);
   void keep_doing(const char* name, std::function<bool()> job);
@@ -51,8 +55,8 @@ class NewDatabase final : private LogDriver::Host {
   Store store_;
   CommitNumber last_commit_ = 0;
 
-  std::mutex flushing_;  // Makes its holder the driver's writer, and guards the next.
-  Forced forced_;
+  Mutex flushing_;  // Makes its holder the driver's writer, and guards the next.
+  Forced forced_ STRAKE_GUARDED_BY(flushing_);
   LogDriver driver_{store_, *this};
   Alarm alarm_{[] {}};
   std::atomic<bool> stopping_ = false;

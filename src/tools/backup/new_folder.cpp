@@ -108,7 +108,7 @@ RecordWriter NewFolder::make_file(const std::string& name, FileKind kind) {
 }
 
 void NewFolder::expect(const std::vector<std::string>& names) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   made_.insert(names.begin(), names.end());
   const bool first = listed_bytes_ == 0;
   std::string lines(first ? heading : "");

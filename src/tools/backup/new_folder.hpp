@@ -1,8 +1,8 @@
 #pragma once
 #include <filesystem>
-#include <mutex>
 #include <set>
 
+#include "base/mutex.hpp"
 #include "files/record_file.hpp"
 #include "store/posix_disk.hpp"
 
@@ -32,9 +32,9 @@ class NewFolder {
   bool made_folder_;
   Directory directory_;
   PrivateFile marker_;
-  std::mutex mutex_;  // Guards the next two.
-  std::uint64_t listed_bytes_ = 0;
-  std::set<std::string> made_;
+  Mutex mutex_;
+  std::uint64_t listed_bytes_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::set<std::string> made_ STRAKE_GUARDED_BY(mutex_);
   bool kept_ = false;
 };
 

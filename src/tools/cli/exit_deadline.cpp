@@ -4,17 +4,17 @@
 #include <unistd.h>
 
 #include <condition_variable>
-#include <mutex>
 #include <string_view>
 
+#include "base/mutex.hpp"
 #include "net/threads.hpp"
 
 namespace strake::cli {
 
 struct ExitDeadline::State {
   [[noreturn]] void await() {
-    std::unique_lock lock(mutex);
-    changed.wait(lock, [this] { return deadline != never; });
+    MutexLock lock(mutex);
+    changed.wait(lock, [this]() STRAKE_REQUIRES(mutex) { return deadline != never; });
     while (LeaseClock::now() < deadline) changed.wait_for(lock, deadline - LeaseClock::now());
     pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
     if (!words.empty() && poll(&output, 1, 0) == 1) {
@@ -23,11 +23,11 @@ struct ExitDeadline::State {
     _exit(code);
   }
 
-  std::mutex mutex;  // Guards the rest.
+  Mutex mutex;
   std::condition_variable changed;
-  Time deadline = never;
-  int code = 0;
-  std::string_view words;
+  Time deadline STRAKE_GUARDED_BY(mutex) = never;
+  int code STRAKE_GUARDED_BY(mutex) = 0;
+  std::string_view words STRAKE_GUARDED_BY(mutex);
 };
 
 ExitDeadline::ExitDeadline() : state_(std::make_shared<State>()) {
@@ -35,7 +35,7 @@ ExitDeadline::ExitDeadline() : state_(std::make_shared<State>()) {
 }
 
 void ExitDeadline::set(Duration span, int code, const char* words) const {
-  const std::scoped_lock lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   state_->deadline = std::min(state_->deadline, LeaseClock::now() + span);
   state_->code = code;
   state_->words = words;

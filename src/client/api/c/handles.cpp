@@ -4,7 +4,6 @@
 
 #include <array>
 #include <bit>
-#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -12,6 +11,7 @@
 #include <strake/errors.hpp>
 
 #include "api/c/call.hpp"
+#include "base/mutex.hpp"
 
 namespace strake::c::handles {
 
@@ -55,7 +55,7 @@ class Table {
   }
 
   [[nodiscard]] void* open(const Kind& kind, std::unique_ptr<Resource>& resource, Closer closer) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const std::uint32_t index = first_free_ != 0 ? first_free_ : add_slot();
     Slot& slot = *at(index);
     first_free_ = slot.next_free;
@@ -69,22 +69,28 @@ class Table {
   }
 
   [[nodiscard]] std::unique_ptr<Resource> free(Slot& slot) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     slot.next_free = std::exchange(first_free_, slot.index);
     return std::move(slot.resource);
   }
 
  private:
   Table() {
-    const auto unlock = [] { get().mutex_.unlock(); };
-    const auto in_child = [] {
-      get().inherited_ = get().serials_;
-      get().mutex_.unlock();
-    };
-    if (pthread_atfork([] { get().mutex_.lock(); }, unlock, in_child) != 0) throw std::bad_alloc();
+    if (pthread_atfork(before_fork, after_fork, in_child) != 0) throw std::bad_alloc();
   }
 
-  std::uint32_t add_slot() {
+  static void before_fork() STRAKE_THREAD_SAFETY(acquire_capability(get().mutex_)) {
+    get().mutex_.lock();
+  }
+  static void after_fork() STRAKE_THREAD_SAFETY(release_capability(get().mutex_)) {
+    get().mutex_.unlock();
+  }
+  static void in_child() STRAKE_THREAD_SAFETY(release_capability(get().mutex_)) {
+    get().inherited_ = get().serials_;
+    after_fork();
+  }
+
+  std::uint32_t add_slot() STRAKE_REQUIRES(mutex_) {
     if (slots_ == most_slots) {
       throw LimitExceeded(fmt::format("{} handles are open: close some", most_slots - 1));
     }
@@ -94,10 +100,10 @@ class Table {
 
   std::array<std::atomic<Slot*>, most_slots / slots_per_block> blocks_{};
   std::uint64_t inherited_ = 0;  // The parent's last serial. Set before a child has other threads.
-  std::mutex mutex_;  // Guards the rest, and the adding of blocks. It is held during a fork.
-  std::uint32_t slots_ = 1;
-  std::uint32_t first_free_ = 0;
-  std::uint64_t serials_ = 0;
+  Mutex mutex_;  // Guards the rest, and the adding of blocks. It is held during a fork.
+  std::uint32_t slots_ STRAKE_GUARDED_BY(mutex_) = 1;
+  std::uint32_t first_free_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t serials_ STRAKE_GUARDED_BY(mutex_) = 0;
 };
 
 struct Pinned {

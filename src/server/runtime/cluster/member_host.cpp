@@ -72,7 +72,7 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
       jobs_({"strake-copy", most_job_threads}) {}
 
 void MemberHost::start(std::string metrics_address) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   metrics_address_ = std::move(metrics_address);
   first_start_ = take_first_start(file_);
   quiet_until_ = LeaseClock::now() + usual_takeover;
@@ -95,8 +95,8 @@ void MemberHost::stop() {
 void MemberHost::finish() {
   const auto newest = store_.finish();
   const auto passed_on = serving_ ? state_with(newest, store_.accounts()) : first_start_;
-  if (passed_on && file_.membership.stage == cluster::Stage::alone) {
-    grant_first_start(resources_.folder.directory(), file_, *passed_on);
+  if (passed_on && file().membership.stage == cluster::Stage::alone) {
+    grant_first_start(resources_.folder.directory(), file(), *passed_on);
   }
 }
 
@@ -117,12 +117,12 @@ void MemberHost::hand_over() {
 }
 
 cluster::Status MemberHost::status() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return status_;
 }
 
 MemberFile MemberHost::file() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return file_;
 }
 
@@ -137,7 +137,7 @@ std::optional<std::string> MemberHost::status_json() {
 }
 
 void MemberHost::add_to(core::HostReport& report) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   report.metrics_address = metrics_address_;
   std::ranges::move(problems_in(status_), std::back_inserter(report.problems));
   note_lack_of_archive(report.problems);
@@ -194,7 +194,7 @@ void MemberHost::save(const cluster::Membership& membership) {
   MemberFile next = file();
   next.membership = membership;
   next.write(resources_.folder.directory());
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   file_ = std::move(next);
 }
 
@@ -291,7 +291,7 @@ void MemberHost::look_round(Time now) {
     share_at_ = now + sharing_interval;
     share_archive_state();
   }
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   status_ = std::move(status);
 }
 
@@ -316,8 +316,8 @@ void MemberHost::direct_clients(const cluster::Status& status, Time now) {
           fmt::format("the primary is {}, at {}", member.address.name, rejection.holder);
     }
   }
-  if (std::exchange(excuse_, rejection.message) != rejection.message)
-    store_.rejection(std::move(rejection));
+  if (std::exchange(rejection_, rejection.message) != rejection.message)
+    store_.reject_with(std::move(rejection));
 }
 
 // The other members stand in for the clients. One that fails alone may be at fault itself.

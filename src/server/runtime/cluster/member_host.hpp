@@ -1,4 +1,5 @@
 #pragma once
+#include "base/mutex.hpp"
 #include "etcd/keeper.hpp"
 #include "folder/first_start.hpp"
 #include "runtime/cluster/links.hpp"
@@ -93,9 +94,10 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   std::string metrics_address_;
   StoreHost store_;  // It outlives the events that are never run.
 
-  mutable std::mutex mutex_;  // Guards the next two.
-  MemberFile file_;
-  cluster::Status status_;                            // As of the last heartbeat.
+  mutable Mutex mutex_;
+  MemberFile file_ STRAKE_GUARDED_BY(mutex_);
+  // As of the last heartbeat.
+  cluster::Status status_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<Time> heard_of_archive_ = Time::min();  // From a member that has one.
 
   net::asio::io_context context_{1};
@@ -112,7 +114,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   std::map<cluster::Name, Heard> heard_;
   std::optional<std::string> lost_commit_;  // Found since the store was opened.
   bool unreachable_ = false;
-  std::string excuse_;
+  std::string rejection_;
   std::string logged_obstacle_;
   Time quiet_until_;  // About an obstacle.
   Time share_at_;

@@ -45,36 +45,36 @@ void StoreHost::change_route(std::function<void(Routing::State&)> change) {
 void StoreHost::open(AsMember how) {
   in_turn([this, how] {
     try {
-      auto opened =
+      auto store =
           std::make_unique<MemberStore>(resources_, how, std::bind_front(&Owner::add_to, &owner_));
-      const std::scoped_lock lock(mutex_);
-      open_ = std::move(opened);
+      const MutexLock lock(mutex_);
+      open_ = std::move(store);
     } catch (const std::exception&) {
       return owner_.tell([error = std::current_exception()](Member& member, Time now) {
         member.on_no_store(error, now);
       });
     }
-    spdlog::info("recovered to commit {}", open_->store().newest().commit());
+    spdlog::info("recovered to commit {}", opened()->store().newest().commit());
     owner_.tell(
-        [&store = open_->store()](Member& member, Time now) { member.on_opened(store, now); });
+        [&store = opened()->store()](Member& member, Time now) { member.on_opened(store, now); });
   });
   in_turn([this] {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     tried_to_open_ = true;
     tried_.notify_all();
   });
 }
 
 void StoreHost::await_first_opening() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   tried_.wait_for(lock, started_ + usual_recovery - LeaseClock::now(),
-                  [this] { return tried_to_open_; });
+                  [this]() STRAKE_REQUIRES(mutex_) { return tried_to_open_; });
 }
 
 void StoreHost::close() {
   in_turn([this] {
     dismiss_clients();
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     auto closing = std::move(open_);
     if (closing) last_accounts_ = closing->store().accounts();
     lock.unlock();
@@ -85,10 +85,10 @@ void StoreHost::close() {
 
 void StoreHost::start_serving() {
   in_turn([this] {
-    open_->serve(owner_);
+    opened()->serve(owner_);
     routing_.visit([this](Routing::State& route) {
-      route.host = open_->service();
-      route.account_service = open_->account_service();
+      route.host = opened()->service();
+      route.account_service = opened()->account_service();
     });
     listener_.look_again();
   });
@@ -128,7 +128,7 @@ void StoreHost::stop_serving(const std::optional<cluster::Address>& successor) {
     } else {
       dismiss_clients();
     }
-    open_->leave_archive();
+    opened()->leave_archive();
   });
 }
 
@@ -153,23 +153,23 @@ void StoreHost::list_members(protocol::Members members) {
   });
 }
 
-void StoreHost::rejection(protocol::Failure rejection) {
+void StoreHost::reject_with(protocol::Failure rejection) {
   change_route(
       [rejection = std::move(rejection)](Routing::State& route) { route.rejection = rejection; });
 }
 
 std::optional<Accounts> StoreHost::accounts() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return open_ ? open_->store().accounts() : last_accounts_;
 }
 
 bool StoreHost::revocations_are_settled() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return open_ && !open_->store().replica().log().has_hidden_revocation();
 }
 
 std::vector<std::string> StoreHost::problems() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!open_) return {};
   const StoreStatus store = open_->store().status();
   const std::string status = core::Report().to_json(
@@ -178,14 +178,14 @@ std::vector<std::string> StoreHost::problems() {
 }
 
 void StoreHost::note_backup(CommitNumber commit) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto server_health = open_ ? open_->server_health() : nullptr;
   lock.unlock();
   if (server_health) server_health->on_backup(commit);
 }
 
 std::optional<std::string> StoreHost::status_json() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (service() != nullptr) return service()->status(3s);
   core::Report report;
   if (open_) {
@@ -205,13 +205,13 @@ void StoreHost::stop() {
   steps_.stop();
   route_changes_.stop();
   dismiss_clients();
-  if (open_) open_->stop();
+  if (opened()) opened()->stop();
 }
 
 std::optional<CommitNumber> StoreHost::finish() {
-  if (!open_) return std::nullopt;
-  open_->store().close();
-  return open_->store().newest().commit();
+  if (opened() == nullptr) return std::nullopt;
+  opened()->store().close();
+  return opened()->store().newest().commit();
 }
 
 }  // namespace strake::server

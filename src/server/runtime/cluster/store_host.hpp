@@ -1,5 +1,6 @@
 #pragma once
 #include <condition_variable>
+#include "base/mutex.hpp"
 #include "cluster/member.hpp"
 #include "runtime/cluster/member_store.hpp"
 #include "runtime/listener.hpp"
@@ -24,15 +25,15 @@ class StoreHost {
   // These are for the member's thread.
   void open(AsMember how);
   void close();
-  void wake_writer() { open_->wake_writer(); }
-  void wake_indexer() { open_->wake_indexer(); }
+  void wake_writer() { opened()->wake_writer(); }
+  void wake_indexer() { opened()->wake_indexer(); }
   void start_serving();
   void resume_serving();
   void warn_clients(const cluster::Address& heir);
   void stop_serving(const std::optional<cluster::Address>& successor);
   // What clients are told of the cluster, and while this member does not serve.
   void list_members(protocol::Members members);
-  void rejection(protocol::Failure rejection);
+  void reject_with(protocol::Failure rejection);
 
   // These are for any thread that may wait. The first gives up a few seconds after the start.
   void await_first_opening();
@@ -55,19 +56,20 @@ class StoreHost {
   void change_route(std::function<void(Routing::State&)> change);
   void stop_admitting();
   void dismiss_clients();
-  [[nodiscard]] ServiceHost* service() const { return open_ ? open_->service() : nullptr; }
+  // `open_` without the mutex. Only steps change it, so this is for them, for the member's thread
+  // while it knows the store to be open, and for anyone after stop().
+  [[nodiscard]] MemberStore* opened() const STRAKE_UNCHECKED { return open_.get(); }
+  [[nodiscard]] ServiceHost* service() const { return opened() ? opened()->service() : nullptr; }
 
   const MemberResources& resources_;
   Routing& routing_;
   Listener& listener_;
   Owner& owner_;
 
-  // Guards the next three. Only steps change them, so they read them without it. So does the
-  // member's thread, while it knows the store to be open.
-  std::mutex mutex_;
-  std::unique_ptr<MemberStore> open_;
-  std::optional<Accounts> last_accounts_;  // When it was last closed.
-  bool tried_to_open_ = false;
+  Mutex mutex_;
+  std::unique_ptr<MemberStore> open_ STRAKE_GUARDED_BY(mutex_);
+  std::optional<Accounts> last_accounts_ STRAKE_GUARDED_BY(mutex_);  // When it was last closed.
+  bool tried_to_open_ STRAKE_GUARDED_BY(mutex_) = false;
   std::condition_variable tried_;
   const Time started_ = LeaseClock::now();
 

@@ -25,15 +25,19 @@ void KeptLog::for_each_piece(const LogPlace& place, Visit visit) const {
 LogPlace KeptLog::keep(std::uint64_t address, Bytes redo) {
   const LogPlace place{address, static_cast<std::uint32_t>(redo.size()),
                        checksum_at(address, redo)};
-  const std::lock_guard lock(mutex_);
-  for_each_piece(place,
-                 [&](Segments::Index segment, auto... /*part*/) { ++uses_[segment].places; });
+  const MutexLock lock(mutex_);
+  for_each_piece(place, [&](Segments::Index segment, auto... /*part*/) {
+    mutex_.assume_held();
+    ++uses_[segment].places;
+  });
   return place;
 }
 
 void KeptLog::release(const LogPlace& place) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for_each_piece(place, [&](Segments::Index segment, auto... /*part*/) {
+    mutex_.assume_held();
+
     Use& use = uses_.at(segment);
     if (--use.places > 0) return;
     if (use.retired) {
@@ -67,7 +71,7 @@ void KeptLog::report_damage(const LogPlace& place) const {
 }
 
 std::vector<Segments::Index> KeptLog::sift(const std::vector<Segments::Index>& retired) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Segments::Index segment : retired) {
     if (const auto use = uses_.find(segment); use != uses_.end()) {
       use->second.retired = true;

@@ -1,9 +1,9 @@
 #pragma once
 #include <map>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.hpp"
 #include "store/log/segments.hpp"
 
 namespace strake::storage {
@@ -46,9 +46,9 @@ class KeptLog {
   void for_each_piece(const LogPlace& place, Visit visit) const;
 
   const Segments& segments_;
-  std::mutex mutex_;
-  std::map<Segments::Index, Use> uses_;
-  std::vector<Segments::Index> freed_;
+  Mutex mutex_;
+  std::map<Segments::Index, Use> uses_ STRAKE_GUARDED_BY(mutex_);
+  std::vector<Segments::Index> freed_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<std::uint64_t> retired_ = 0;
 };
 

@@ -13,19 +13,19 @@ TailMemory::Room TailMemory::take(std::size_t size) {
 }
 
 std::shared_ptr<Blocks> TailMemory::borrow() {
-  std::unique_lock lock(spares_->mutex);
+  MutexLock lock(spares_->mutex);
   if (spares_->chunks.empty()) spares_->chunks.push_back(std::make_unique<Blocks>());
   Blocks* const chunk = spares_->chunks.back().release();
   spares_->chunks.pop_back();
   lock.unlock();
   return {chunk, [spares = spares_](Blocks* returned) {
-            const std::lock_guard guard(spares->mutex);
+            const MutexLock guard(spares->mutex);
             spares->chunks.emplace_back(returned);
           }};
 }
 
 std::uint64_t TailMemory::trim(std::uint64_t allowed) {
-  const std::lock_guard lock(spares_->mutex);
+  const MutexLock lock(spares_->mutex);
   auto& chunks = spares_->chunks;
   chunks.resize(std::min<std::size_t>(chunks.size(), allowed / chunk_bytes_));
   return chunks.size() * chunk_bytes_;

@@ -1,7 +1,7 @@
 #pragma once
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.hpp"
 #include "store/frame.hpp"
 
 namespace strake::storage {
@@ -31,8 +31,8 @@ class TailMemory {
  private:
   // Outlives the store if a reader still has a chunk.
   struct Spares {
-    std::mutex mutex;
-    std::vector<std::unique_ptr<Blocks>> chunks;
+    Mutex mutex;
+    std::vector<std::unique_ptr<Blocks>> chunks STRAKE_GUARDED_BY(mutex);
   };
 
   [[nodiscard]] std::shared_ptr<Blocks> borrow();

@@ -43,7 +43,7 @@ LogWriter::LogWriter(const Segments& segments, const Identity& identity, std::ui
 
 LogPosition LogWriter::append(LogRecord record) {
   if (redo_size(record) == 0) reserve(room_for(0));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   queued_bytes_ += memory_of(record);
   queue_.push_back(std::move(record));
   return ++appended_;
@@ -52,7 +52,7 @@ LogPosition LogWriter::append(LogRecord record) {
 std::vector<LogRecord> LogWriter::take() {
   const std::uint64_t limit = excess(memory_.best_fit(), 2 * group_header + block_size);
   std::vector<LogRecord> records;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   records.reserve(queue_.size());
   std::uint64_t size = 0;
   for (; !queue_.empty(); queue_.pop_front()) {

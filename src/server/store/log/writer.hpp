@@ -1,7 +1,7 @@
 #pragma once
 #include <deque>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "store/log/records.hpp"
 #include "store/log/segments.hpp"
 #include "store/log/tail_memory.hpp"
@@ -63,10 +63,10 @@ class LogWriter {
   std::atomic<std::uint64_t> durable_limit_ = std::numeric_limits<std::uint64_t>::max();
   std::atomic<std::uint64_t> reserved_ = 0;
 
-  std::mutex mutex_;
-  std::deque<LogRecord> queue_;
+  Mutex mutex_;
+  std::deque<LogRecord> queue_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<std::uint64_t> queued_bytes_ = 0;
-  LogPosition appended_ = 0;
+  LogPosition appended_ STRAKE_GUARDED_BY(mutex_) = 0;
 
   std::uint64_t chain_;
   TailMemory& memory_;

@@ -24,7 +24,7 @@ const PageRedo* orders_in(const Redo& part, PageId page) {
 void Aside::note(CommitNumber commit, std::span<const Redo* const> parts) {
   const auto sets_aside = [](const Redo* part) { return orders_in(*part, set_aside_orders); };
   if (!any_ && std::ranges::none_of(parts, sets_aside)) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (commit <= through_) return;
   through_ = commit;
   for (const PageId page : {give_up_orders, set_aside_orders}) {
@@ -83,7 +83,7 @@ void Aside::add(AsideImage image) {
 }
 
 AsideImages Aside::list(std::optional<PageId> page) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   AsideImages list{through_};
   const auto [begin, end] =
       page ? pages_.equal_range(*page) : std::pair(pages_.begin(), pages_.end());
@@ -94,7 +94,7 @@ AsideImages Aside::list(std::optional<PageId> page) const {
 }
 
 void Aside::restore(const AsideImages& list) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   pages_.clear();
   any_ = false;
   encoded_bytes_ = 0;

@@ -2,6 +2,7 @@
 #include <functional>
 #include <map>
 
+#include "base/mutex.hpp"
 #include "model/aside.hpp"
 #include "model/redo.hpp"
 #include "store/pages/slabs.hpp"
@@ -46,15 +47,15 @@ class Aside {
 
  private:
   // These need the mutex.
-  void obey(CommitNumber commit, const PageRedo& orders);
-  void note_change(CommitNumber commit, const PageRedo& redo);
-  void add(AsideImage image);
+  void obey(CommitNumber commit, const PageRedo& orders) STRAKE_REQUIRES(mutex_);
+  void note_change(CommitNumber commit, const PageRedo& redo) STRAKE_REQUIRES(mutex_);
+  void add(AsideImage image) STRAKE_REQUIRES(mutex_);
 
   Slabs& slabs_;
   const Keep keep_;
-  mutable std::mutex mutex_;                         // Guards the next two.
-  std::map<PageId, std::vector<AsideImage>> pages_;  // The newest first.
-  CommitNumber through_ = 0;
+  mutable Mutex mutex_;
+  std::map<PageId, std::vector<AsideImage>> pages_ STRAKE_GUARDED_BY(mutex_);  // The newest first.
+  CommitNumber through_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::atomic<bool> any_ = false;
   std::atomic<std::uint64_t> encoded_bytes_ = 0;
 };

@@ -18,7 +18,7 @@ const std::string* cause_of(const std::vector<DamagedImage>& images) {
 }  // namespace
 
 void Damage::confirm(const DamagedImage& image) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto page = pages_.find(image.page);
   if (page == pages_.end() || image.cause.empty() || cause_of(page->second) != nullptr) return;
   const auto known = std::ranges::find(page->second, image.location, &DamagedImage::location);
@@ -30,7 +30,7 @@ void Damage::confirm(const DamagedImage& image) {
 
 void Damage::add(DamagedImage image) {
   confirm(image);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   auto& known = pages_[image.page];
   if (std::ranges::count(known, image.location, &DamagedImage::location) > 0) return;
   slabs_.retain(Location(image.location));
@@ -40,7 +40,7 @@ void Damage::add(DamagedImage image) {
 }
 
 void Damage::restore(const std::vector<DamagedImage>& images) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   pages_.clear();
   for (const DamagedImage& image : images) pages_[image.page].push_back(image);
   encoded_bytes_ = encoded_size(images);
@@ -49,7 +49,7 @@ void Damage::restore(const std::vector<DamagedImage>& images) {
 
 void Damage::mend(PageId page, CommitNumber commit) {
   if (!any_) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = pages_.extract(page);
   if (!found) return;
   for (DamagedImage& image : found.mapped()) {
@@ -63,7 +63,7 @@ void Damage::mend(PageId page, CommitNumber commit) {
 }
 
 void Damage::keep_for_old_versions(PageId page, Location location, CommitNumber until) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   keep(page, location.bits(), until);
 }
 
@@ -76,7 +76,7 @@ void Damage::keep(PageId page, std::uint64_t location, CommitNumber until) {
 
 void Damage::drop_old_versions(PageId page, CommitNumber oldest) {
   if (!any_kept_) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (auto entry = kept_.lower_bound({page, 0});
        entry != kept_.end() && entry->first.first == page;) {
     const bool needed = oldest < entry->second;
@@ -88,19 +88,19 @@ void Damage::drop_old_versions(PageId page, CommitNumber oldest) {
 
 bool Damage::has(PageId page) const {
   if (!any_) return false;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return pages_.contains(page);
 }
 
 bool Damage::is_confirmed(PageId page) const {
   if (!any_) return false;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = pages_.find(page);
   return found != pages_.end() && cause_of(found->second) != nullptr;
 }
 
 std::vector<std::uint64_t> Damage::locations(PageId page) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::uint64_t> all;
   if (const auto found = pages_.find(page); found != pages_.end()) {
     for (const DamagedImage& image : found->second) all.push_back(image.location);
@@ -109,27 +109,27 @@ std::vector<std::uint64_t> Damage::locations(PageId page) const {
 }
 
 std::optional<PageId> Damage::next_after(PageId page) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (pages_.empty()) return std::nullopt;
   const auto next = pages_.upper_bound(page);
   return (next == pages_.end() ? pages_.begin() : next)->first;
 }
 
 void Damage::add_kept(PageVersion version, CommitNumber until) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (of_revisions_.emplace(version, OfRevisions{until}).second)
     any_of_revisions_ = changed_ = true;
 }
 
 void Damage::confirm_kept(PageVersion version, const std::string& cause) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = of_revisions_.find(version);
   if (found != of_revisions_.end() && found->second.cause.empty()) found->second.cause = cause;
 }
 
 void Damage::remove_kept(PageVersion version) {
   if (!any_of_revisions_) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (of_revisions_.erase(version) == 0) return;
   any_of_revisions_ = !of_revisions_.empty();
   changed_ = true;
@@ -137,7 +137,7 @@ void Damage::remove_kept(PageVersion version) {
 }
 
 std::optional<PageVersion> Damage::next_kept_after(PageVersion version) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (of_revisions_.empty()) return std::nullopt;
   const auto next = of_revisions_.upper_bound(version);
   return (next == of_revisions_.end() ? of_revisions_.begin() : next)->first;
@@ -155,7 +155,7 @@ std::string Damage::summary_of(std::span<const RevisionInfo> revisions) const {
 }
 
 std::string Damage::summary(std::span<const RevisionInfo> revisions) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::string first;
   std::size_t count = 0;
   for (const auto& images : std::views::values(pages_)) {
@@ -167,14 +167,14 @@ std::string Damage::summary(std::span<const RevisionInfo> revisions) const {
 }
 
 void Damage::begin_checkpoint() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const DamagedImage& image : std::exchange(mended_, {}))
     encoded_bytes_ -= encoded_size(image);
   changed_ = false;
 }
 
 std::vector<DamagedImage> Damage::for_checkpoint() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<DamagedImage> images = mended_;
   for (const auto& some : std::views::values(pages_)) {
     images.insert(images.end(), some.begin(), some.end());

@@ -4,6 +4,7 @@
 
 #include <strake/revision.hpp>
 
+#include "base/mutex.hpp"
 #include "store/pages/slabs.hpp"
 #include "store/replica/page_version.hpp"
 
@@ -71,17 +72,17 @@ class Damage {
     std::string cause;  // As in DamagedImage.
   };
 
-  // These need the mutex.
-  void keep(PageId page, std::uint64_t location, CommitNumber until);
-  [[nodiscard]] std::string summary_of(std::span<const RevisionInfo> revisions) const;
+  void keep(PageId page, std::uint64_t location, CommitNumber until) STRAKE_REQUIRES(mutex_);
+  [[nodiscard]] std::string summary_of(std::span<const RevisionInfo> revisions) const
+      STRAKE_REQUIRES(mutex_);
 
   Slabs& slabs_;
-  mutable std::mutex mutex_;  // Guards the next four.
-  std::map<PageId, std::vector<DamagedImage>> pages_;
-  std::vector<DamagedImage> mended_;  // Since the last checkpoint began.
+  mutable Mutex mutex_;
+  std::map<PageId, std::vector<DamagedImage>> pages_ STRAKE_GUARDED_BY(mutex_);
+  std::vector<DamagedImage> mended_ STRAKE_GUARDED_BY(mutex_);  // Since the last checkpoint began.
   // For each page and location, its `until`. No restart needs these.
-  std::map<std::pair<PageId, std::uint64_t>, CommitNumber> kept_;
-  std::map<PageVersion, OfRevisions> of_revisions_;
+  std::map<std::pair<PageId, std::uint64_t>, CommitNumber> kept_ STRAKE_GUARDED_BY(mutex_);
+  std::map<PageVersion, OfRevisions> of_revisions_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<bool> any_of_revisions_ = false;
   std::atomic<bool> any_ = false;
   std::atomic<bool> any_kept_ = false;

@@ -72,6 +72,7 @@ class PageIndex::Access {
   [[nodiscard]] Chain& chain() const { return chain_->second; }
 
   void cache(Version& version, const Image& image) {
+    shard_.mutex.assume_held();
     if (version.cached || !image.page.whole() || version.commit == 0) return;
     version.cached = std::make_unique<ImageCache::Entry>(shard_.cache, chain().tier_of(version),
                                                          id_, version.commit, image.page);
@@ -96,11 +97,13 @@ class PageIndex::Access {
   // The row is listed as changed before the image that it named is released, so the checkpoint
   // that frees the image's slab also publishes the row.
   void publish_base() {
+    shard_.mutex.assume_held();
     index_.table_.set_location(id_, chain().base().location);
     shard_.changed.push_back(id_);
   }
 
   [[nodiscard]] std::optional<KeptImage> kept(CommitNumber commit) const {
+    shard_.mutex.assume_held();
     auto image = shard_.kept.as_of(id_, commit);
     return image && image->commit == commit ? std::move(image) : std::nullopt;
   }
@@ -119,6 +122,7 @@ class PageIndex::Access {
 
   // The base is about to give way to the version that `commit` made.
   void keep_base_if_seen(CommitNumber commit) {
+    shard_.mutex.assume_held();
     Version& base = *chain().exactly(chain().base().commit);
     if (base.commit == 0 || !index_.revisions_.sees(base.commit, commit)) return;
     probe<"image kept for a revision">();
@@ -132,6 +136,7 @@ class PageIndex::Access {
 
   // A kept image has been stored anew. Returns where it was.
   Location move_kept(KeptImage image, Location to, bool whole, std::span<const Location> layers) {
+    shard_.mutex.assume_held();
     probe<"revision's image moved">();
     const Location from(std::exchange(image.location, to.bits()));
     index_.kept_disk_ += to.size() - from.size();
@@ -151,6 +156,7 @@ class PageIndex::Access {
   // The image has failed to read. So compaction may store a remnant for it, which rests on its
   // place.
   void keep_beneath(KeptImage image, const std::string& cause) {
+    shard_.mutex.assume_held();
     for_each_span(shard_.kept.of(id_), chain().base().commit,
                   [&](const KeptImage& other, CommitNumber until) {
                     if (other.commit == image.commit)
@@ -165,8 +171,10 @@ class PageIndex::Access {
   }
 
   void prune_kept() {
+    shard_.mutex.assume_held();
     for_each_span(shard_.kept.of(id_), chain().base().commit,
                   [&](const KeptImage& image, CommitNumber until) {
+                    shard_.mutex.assume_held();
                     if (index_.revisions_.sees(image.commit, until)) return;
                     probe<"revision's image released">();
                     shard_.kept.erase(image);
@@ -185,6 +193,7 @@ class PageIndex::Access {
  private:
   // Returns the memory of the shard's packed versions, and the disk of this page's versions there.
   SpaceUse pack() {
+    shard_.mutex.assume_held();
     std::uint64_t disk = 0;
     if (chain().up_to_base().size() > 1 && index_.snapshots_.has_backups()) {
       for (const Version& version : chain().take_kept_by(index_.snapshots_.backups())) {
@@ -199,7 +208,7 @@ class PageIndex::Access {
   PageIndex& index_;
   PageId id_;
   Shard& shard_;
-  std::unique_lock<std::mutex> lock_;
+  MutexLock lock_;
   decltype(Shard::chains)::iterator chain_;
   SpaceUse before_;
   SpaceUse packed_before_;
@@ -220,7 +229,7 @@ void PageIndex::warm(std::span<const PageId> ids) {
   for (auto id = ids.begin(); id != ids.end();) {
     Shard& shard = shard_of(*id);
     SmallVector<const Chain*, most_at_once> chains;
-    const std::lock_guard lock(shard.mutex);
+    const MutexLock lock(shard.mutex);
     for (; id != ids.end() && &shard_of(*id) == &shard && chains.size() < most_at_once; ++id) {
       if (const Chain* chain = find_in(shard.chains, *id)) chains.push_back(chain);
     }
@@ -245,6 +254,7 @@ std::uint64_t PageIndex::left_by_change(PageId id) const {
 
 // Both have only versions that the page really had, so the later of their answers is right.
 std::optional<KeptImage> PageIndex::kept_instead_of(Chain& chain, PageId id, CommitNumber as_of) {
+  shard_of(id).mutex.assume_held();  // Whoever has a chain holds it.
   if (as_of >= chain.base().commit) return std::nullopt;
   const Version* version = chain.as_of(as_of);
   if (auto image = shard_of(id).kept.as_of(id, as_of)) {
@@ -268,7 +278,7 @@ std::optional<ObjectSet> PageIndex::changed_between(PageId id, CommitNumber afte
   if (known.newest <= after) return ObjectSet();
   if (!known.dirty) return std::nullopt;
   Shard& shard = shard_of(id);
-  const std::lock_guard lock(shard.mutex);
+  const MutexLock lock(shard.mutex);
   const Chain* chain = find_in(shard.chains, id);
   return chain != nullptr ? chain->changed_between(after, through) : std::nullopt;
 }
@@ -276,7 +286,7 @@ std::optional<ObjectSet> PageIndex::changed_between(PageId id, CommitNumber afte
 void PageIndex::find_redo(PageId id, std::span<const CommitNumber> commits,
                           std::span<Buffer> records) {
   Shard& shard = shard_of(id);
-  const std::lock_guard lock(shard.mutex);
+  const MutexLock lock(shard.mutex);
   Chain* chain = find_in(shard.chains, id);
   for (std::size_t i = 0; chain != nullptr && i < commits.size(); ++i) {
     if (const Version* version = chain->exactly(commits[i])) records[i] = version->change.redo;
@@ -314,7 +324,7 @@ void PageIndex::warm_newest(std::span<const PageId> ids) const {
 
 std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) {
   Shard& shard = shard_of(id);
-  std::unique_lock lock(shard.mutex);
+  MutexLock lock(shard.mutex);
   const auto from = [&](Chain& chain) {
     if (const auto kept = kept_instead_of(chain, id, as_of)) return std::optional(recipe_of(*kept));
     const Version* version = chain.as_of(as_of);
@@ -350,6 +360,7 @@ std::vector<Recipe> PageIndex::recipes_in(Slabs::Index slab, std::span<const Pag
         recipes.push_back(access.chain().recipe(id, version, Use::no));
       }
     }
+    shard_of(id).mutex.assume_held();  // By `access`.
     for (const KeptImage& image : shard_of(id).kept.of(id)) {
       if (is_there(Location(image.location))) recipes.push_back(recipe_of(image));
     }
@@ -448,7 +459,7 @@ bool PageIndex::sweep_kept() {
   }
   for (; unswept_shards_ > 0; --unswept_shards_) {
     Shard& shard = shards_[unswept_shards_ - 1];
-    std::unique_lock lock(shard.mutex);
+    MutexLock lock(shard.mutex);
     const std::vector<PageId> pages = shard.kept.pages();
     lock.unlock();
     if (pages.empty()) continue;
@@ -483,7 +494,7 @@ void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::uint64_t backlo
   std::array<std::int64_t, shard_count> current{};
   std::uint64_t counted = table_bytes() + backlog_bytes + old_memory_;
   for (std::size_t i = 0; i < shard_count; ++i) {
-    const std::lock_guard lock(shards_[i].mutex);
+    const MutexLock lock(shards_[i].mutex);
     counted += shards_[i].cache.bytes();
     current[i] = static_cast<std::int64_t>(shards_[i].cache.bytes_in(ImageCache::Tier::current));
   }
@@ -496,7 +507,7 @@ void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::uint64_t backlo
   const bool fits = std::cmp_less(total + total / 64, cache_allowance());
   for (std::size_t i = 0; i < shard_count; ++i) {
     const std::int64_t extra = current[i] - total / shards_in_use();
-    const std::lock_guard lock(shards_[i].mutex);
+    const MutexLock lock(shards_[i].mutex);
     shards_[i].extra_allowance = fits ? extra : extra - extra / 16;
     trim(shards_[i]);
   }
@@ -505,7 +516,7 @@ void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::uint64_t backlo
 std::vector<PageId> PageIndex::take_changed() {
   std::vector<PageId> changed;
   for (Shard& shard : shards_) {
-    const std::lock_guard lock(shard.mutex);
+    const MutexLock lock(shard.mutex);
     changed.insert(changed.end(), shard.changed.begin(), shard.changed.end());
     shard.changed.clear();
   }
@@ -528,7 +539,7 @@ void PageIndex::copy_rows(PageId first, std::span<PageRow> rows, std::vector<Kep
   // Workers wait for this mutex, so the memory misses come before it.
   for (PageId i = 0; i < rows.size(); i += 4) table_.warm_head(first + i);
   Shard& shard = shard_of(first);
-  const std::lock_guard lock(shard.mutex);
+  const MutexLock lock(shard.mutex);
   for (PageRow& copy : rows) {
     if (!shard.kept.empty()) std::ranges::move(shard.kept.of(first), std::back_inserter(kept));
     copy = row(shard, first++);
@@ -537,6 +548,7 @@ void PageIndex::copy_rows(PageId first, std::span<PageRow> rows, std::vector<Kep
 
 void PageIndex::restore(PageId id, PageRow row) {
   if (row.commit == 0) return;
+  shard_of(id).mutex.assume_held();  // By import(), or else recovery is alone.
   if (KeptImages& kept = shard_of(id).kept; !kept.empty()) {
     for (const KeptImage& image : kept.of(id)) kept.erase(image);
   }
@@ -547,7 +559,7 @@ void PageIndex::restore(PageId id, PageRow row) {
 
 void PageIndex::import(PageId id, PageRow row) {
   Shard& shard = shard_of(id);
-  const std::lock_guard lock(shard.mutex);
+  const MutexLock lock(shard.mutex);
   restore(id, row);
   shard.changed.push_back(id);
 }
@@ -555,7 +567,9 @@ void PageIndex::import(PageId id, PageRow row) {
 // A checkpoint takes the revisions after the rows, so those may have what only a dropped one saw.
 void PageIndex::settle_kept(const std::function<void(Location)>& count) {
   for (Shard& shard : shards_) {
+    const MutexLock lock(shard.mutex);
     const auto settle = [&](const KeptImage& image, CommitNumber until) {
+      shard.mutex.assume_held();
       const Location location(image.location);
       if (!revisions_.note_change(image.page, image.commit, until, location.size())) {
         shard.kept.erase(image);
@@ -574,7 +588,7 @@ void PageIndex::settle_kept(const std::function<void(Location)>& count) {
 
 std::vector<Recipe> PageIndex::kept_recipes(PageId id) {
   std::vector<Recipe> recipes;
-  const std::lock_guard lock(shard_of(id).mutex);
+  const MutexLock lock(shard_of(id).mutex);
   for (const KeptImage& image : shard_of(id).kept.of(id)) recipes.push_back(recipe_of(image));
   return recipes;
 }

@@ -1,6 +1,7 @@
 #pragma once
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/mutex.hpp"
 #include "store/pages/aside.hpp"
 #include "store/pages/chain.hpp"
 #include "store/pages/damage.hpp"
@@ -112,7 +113,11 @@ class PageIndex {
   void restore(PageId id, PageRow row);
   // Likewise, at any time, for a page that has never been written. Only the appending thread may.
   void import(PageId id, PageRow row);
-  void restore(KeptImage image) { shard_of(image.page).kept.put(std::move(image)); }
+  void restore(KeptImage image) {
+    Shard& shard = shard_of(image.page);
+    const MutexLock lock(shard.mutex);
+    shard.kept.put(std::move(image));
+  }
   // Once those and the revisions are restored. Calls `count` for each place that is still kept.
   void settle_kept(const std::function<void(Location)>& count);
   [[nodiscard]] Location restored_location(PageId id) const { return table_.location(id); }
@@ -130,20 +135,22 @@ class PageIndex {
  private:
   static constexpr std::size_t shard_count = 64;
   struct alignas(64) Shard {
-    std::mutex mutex;
-    ImageCache cache;  // Outlives the chains, which own its entries.
-    boost::unordered_flat_map<PageId, Chain> chains;
-    PackedVersions packed_versions;  // What a chain has there is in it only during an Access.
-    KeptImages kept;
-    std::vector<PageId> changed;
-    std::int64_t extra_allowance = 0;  // Beyond an equal share. They sum to zero.
+    Mutex mutex;
+    ImageCache cache STRAKE_GUARDED_BY(mutex);  // Outlives the chains, which own its entries.
+    boost::unordered_flat_map<PageId, Chain> chains STRAKE_GUARDED_BY(mutex);
+    // What a chain has there is in it only during an Access.
+    PackedVersions packed_versions STRAKE_GUARDED_BY(mutex);
+    KeptImages kept STRAKE_GUARDED_BY(mutex);
+    std::vector<PageId> changed STRAKE_GUARDED_BY(mutex);
+    // Beyond an equal share. They sum to zero.
+    std::int64_t extra_allowance STRAKE_GUARDED_BY(mutex) = 0;
   };
   class Access;
 
   [[nodiscard]] Shard& shard_of(PageId id) { return shards_[extent_of(id) % shard_count]; }
-  [[nodiscard]] PageRow row(Shard& shard, PageId id) const;
+  [[nodiscard]] PageRow row(Shard& shard, PageId id) const STRAKE_REQUIRES(shard.mutex);
   [[nodiscard]] std::int64_t shards_in_use() const;
-  void trim(Shard& shard);
+  void trim(Shard& shard) STRAKE_REQUIRES(shard.mutex);
   [[nodiscard]] KeptVersion keep_newest(PageId id);
   // What the state at `as_of` sees, if that is a revision's and the chain lacks it.
   [[nodiscard]] std::optional<KeptImage> kept_instead_of(Chain& chain, PageId id,

@@ -51,7 +51,7 @@ Admission PageLimit::check_by_trial(const PageRedo& redo) {
   const CommitNumber newest = index_.head(redo.page).newest;
   const std::uint64_t lost = lost_bytes(redo);
   const TrialKey key{redo.page, std::hash<std::string_view>{}(text_of(redo.records))};
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Trial* trial = find_in(trials_, key);
   if (trial == nullptr || trial->version != newest) {
     if (!wanted_.contains(key)) wanted_[key] = Buffer::copy(redo.records);
@@ -69,9 +69,10 @@ Admission PageLimit::check_by_trial(const PageRedo& redo) {
 
 bool PageLimit::run_trials() {
   if (!has_trials_) return false;
-  std::unique_lock lock(mutex_);
-  const auto next = std::ranges::find_if(
-      wanted_, [&](const auto& wanted) { return !on_trial_.contains(wanted.first.first); });
+  MutexLock lock(mutex_);
+  const auto next = std::ranges::find_if(wanted_, [&](const auto& wanted) STRAKE_REQUIRES(mutex_) {
+    return !on_trial_.contains(wanted.first.first);
+  });
   if (next == wanted_.end()) return false;
   const auto [key, records] = *next;
   on_trial_.insert(key.first);
@@ -96,7 +97,7 @@ bool PageLimit::run_trials() {
 }
 
 void PageLimit::forget_trials(const Redo& part) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const PageRedo& redo : part.pages()) {
     trials_.erase(trials_.lower_bound({redo.page, 0}),
                   trials_.upper_bound({redo.page, ~std::size_t{0}}));

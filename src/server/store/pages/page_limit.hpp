@@ -1,7 +1,7 @@
 #pragma once
 #include <map>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "store/pages/page_builder.hpp"
 
 namespace strake::storage {
@@ -44,10 +44,12 @@ class PageLimit {
   PageBuilder& builder_;
   const std::uint64_t limit_;
   std::array<std::atomic<std::uint64_t>, 4093> admitted_{};
-  std::mutex mutex_;           // Guards the next three.
-  std::set<PageId> on_trial_;  // So that a slow read keeps only one thread.
-  std::map<TrialKey, Buffer> wanted_;
-  std::map<TrialKey, Trial> trials_;  // Until the page's next commit is admitted.
+  Mutex mutex_;
+  // So that a slow read keeps only one thread.
+  std::set<PageId> on_trial_ STRAKE_GUARDED_BY(mutex_);
+  std::map<TrialKey, Buffer> wanted_ STRAKE_GUARDED_BY(mutex_);
+  // Until the page's next commit is admitted.
+  std::map<TrialKey, Trial> trials_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<bool> has_trials_ = false;
 };
 

@@ -1,7 +1,7 @@
 #pragma once
 #include <algorithm>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "base/time.hpp"
 #include "store/disk.hpp"
 
@@ -16,19 +16,19 @@ class ReadDelay {
     if (reads == 0) return;
     const auto rounds = static_cast<Duration::rep>((reads - 1) / File::reads_at_once + 1);
     const auto weight = static_cast<Duration::rep>(std::min<std::size_t>(reads, remembered));
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     mean_ += (took / rounds - mean_) * weight / remembered;
   }
   [[nodiscard]] Duration mean() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return mean_;
   }
 
  private:
   static constexpr Duration::rep remembered = 1024;
 
-  mutable std::mutex mutex_;
-  Duration mean_{};
+  mutable Mutex mutex_;
+  Duration mean_ STRAKE_GUARDED_BY(mutex_){};
 };
 
 }  // namespace strake::storage

@@ -9,7 +9,7 @@ constexpr unsigned batches_per_queue = 4;
 }  // namespace
 
 PageCheck ReadOrders::order(PageId id, QueueId queue, const ObjectSet& asked_about) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   queues_[queue].pages.insert(id);
   PageCheck& page_check = waiting_[id];
   if (!page_check) page_check = std::make_shared<PageReport>();
@@ -43,7 +43,7 @@ bool ReadOrders::give_turn(QueueId id, Queue& queue, Batch& batch) {
 
 ReadOrders::Batch ReadOrders::begin() {
   Batch batch;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   auto next = queues_.upper_bound(last_turn_);
   for (std::size_t in_vain = 0; in_vain < queues_.size() && batch.pages.size() < pages_per_batch;) {
     if (next == queues_.end()) next = queues_.begin();
@@ -60,7 +60,7 @@ ReadOrders::Batch ReadOrders::begin() {
 }
 
 void ReadOrders::end(const Batch& batch) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const QueueId id : batch.queues) --queues_.at(id).batches;
   for (const auto& [id, page_check] : batch.pages) {
     reading_.erase(id);

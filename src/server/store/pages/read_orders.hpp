@@ -1,9 +1,9 @@
 #pragma once
 #include <map>
-#include <mutex>
 #include <optional>
 #include <set>
 
+#include "base/mutex.hpp"
 #include "store/page_checks.hpp"
 
 namespace strake::storage {
@@ -36,16 +36,16 @@ class ReadOrders {
     unsigned batches = 0;  // Those that have yet to end.
   };
 
-  [[nodiscard]] std::optional<PageId> take_next(Queue& queue);
+  [[nodiscard]] std::optional<PageId> take_next(Queue& queue) STRAKE_REQUIRES(mutex_);
   // Says whether that added a page to the batch.
-  bool give_turn(QueueId id, Queue& queue, Batch& batch);
+  bool give_turn(QueueId id, Queue& queue, Batch& batch) STRAKE_REQUIRES(mutex_);
 
   std::atomic<QueueId> last_queue_ = measurements;
-  std::mutex mutex_;  // Guards the rest.
-  std::map<PageId, PageCheck> waiting_;
-  std::set<PageId> reading_;
-  std::map<QueueId, Queue> queues_;
-  QueueId last_turn_ = 0;
+  Mutex mutex_;
+  std::map<PageId, PageCheck> waiting_ STRAKE_GUARDED_BY(mutex_);
+  std::set<PageId> reading_ STRAKE_GUARDED_BY(mutex_);
+  std::map<QueueId, Queue> queues_ STRAKE_GUARDED_BY(mutex_);
+  QueueId last_turn_ STRAKE_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace strake::storage

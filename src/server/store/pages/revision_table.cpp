@@ -6,13 +6,13 @@ namespace strake::storage {
 
 std::optional<CommitNumber> RevisionTable::oldest_from(CommitNumber commit) const {
   if (empty() || commit > newest_) return std::nullopt;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = entries_.lower_bound(commit);
   return found == entries_.end() ? std::nullopt : std::optional(found->first);
 }
 
 void RevisionTable::obey(const RevisionOrder& order, CommitNumber commit) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (commit <= through_) return;
   through_ = commit;
   if (const auto* record = std::get_if<RevisionRecord>(&order)) {
@@ -63,26 +63,26 @@ bool RevisionTable::add_share(CommitNumber from, CommitNumber until, Share share
 }
 
 void RevisionTable::expect(unsigned count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   expected_ += count;
 }
 
 void RevisionTable::forget_promises() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   promised_ = {};
   promised_bytes_ = 0;
   expected_ = 0;
 }
 
 void RevisionTable::promise(PageId page, std::uint64_t bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (promised_.emplace(page, bytes).second) promised_bytes_ += bytes;
 }
 
 bool RevisionTable::note_change(PageId page, CommitNumber from, CommitNumber until,
                                 std::uint64_t bytes) {
   if (from >= until || (!sees_head(from) && promised_bytes_ == 0)) return false;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const std::uint64_t* promised = find_in(promised_, page)) {
     promised_bytes_ -= *promised;
     promised_.erase(page);
@@ -93,7 +93,7 @@ bool RevisionTable::note_change(PageId page, CommitNumber from, CommitNumber unt
 RevisionList RevisionTable::list() const {
   RevisionList list;
   std::vector<RevisionInfo>& all = list.all;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [commit, entry] : entries_) {
     all.push_back({entry.record.revision, commit, entry.record.created, entry.record.account});
   }
@@ -111,7 +111,7 @@ RevisionList RevisionTable::list() const {
 }
 
 std::optional<OpenRevision> RevisionTable::open(const Revision& wanted) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [commit, entry] : entries_) {
     const Revision& known = entry.record.revision;
     if (is_meant(wanted, known)) return OpenRevision{known.id, entry.state};
@@ -120,14 +120,14 @@ std::optional<OpenRevision> RevisionTable::open(const Revision& wanted) const {
 }
 
 SavedRevisions RevisionTable::save() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   SavedRevisions saved{through_};
   for (const auto& [commit, entry] : entries_) saved.revisions.push_back({commit, entry.record});
   return saved;
 }
 
 void RevisionTable::restore(SavedRevisions saved) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   through_ = saved.through;
   entries_.clear();
   newest_ = encoded_bytes_ = 0;
@@ -136,7 +136,7 @@ void RevisionTable::restore(SavedRevisions saved) {
 
 std::uint64_t RevisionTable::encoded_bytes() const {
   if (empty()) return 0;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return encoded_bytes_;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 #include "base/containers.hpp"
+#include "base/mutex.hpp"
 #include "model/revision.hpp"
 #include "store/pages/snapshots.hpp"
 
@@ -71,16 +72,16 @@ class RevisionTable {
   };
 
   // These need the mutex.
-  void add(CommitNumber commit, RevisionRecord record);
-  void drop(std::uint32_t id);
-  bool add_share(CommitNumber from, CommitNumber until, Share share);
+  void add(CommitNumber commit, RevisionRecord record) STRAKE_REQUIRES(mutex_);
+  void drop(std::uint32_t id) STRAKE_REQUIRES(mutex_);
+  bool add_share(CommitNumber from, CommitNumber until, Share share) STRAKE_REQUIRES(mutex_);
 
-  mutable std::mutex mutex_;
-  std::map<CommitNumber, Entry> entries_;
-  std::map<Sharers, Share> shares_;
-  HashMap<PageId, std::uint64_t> promised_;
-  std::uint64_t encoded_bytes_ = 0;
-  CommitNumber through_ = 0;
+  mutable Mutex mutex_;
+  std::map<CommitNumber, Entry> entries_ STRAKE_GUARDED_BY(mutex_);
+  std::map<Sharers, Share> shares_ STRAKE_GUARDED_BY(mutex_);
+  HashMap<PageId, std::uint64_t> promised_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t encoded_bytes_ STRAKE_GUARDED_BY(mutex_) = 0;
+  CommitNumber through_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::atomic<CommitNumber> newest_ = 0;
   std::atomic<std::uint64_t> promised_bytes_ = 0;
   std::atomic<unsigned> expected_ = 0;

@@ -30,7 +30,8 @@ void Slabs::for_each_share(Location location, Change change) {
 }
 
 void Slabs::restore(Location location) {
-  for_each_share(location, [&](Index slab, std::uint64_t bytes) {
+  mutex_.assume_held();  // No other thread has it yet, and this runs for every page.
+  for_each_share(location, [&](Index slab, std::uint64_t bytes) STRAKE_REQUIRES(mutex_) {
     slabs_[slab].live += bytes;
     live_bytes_ += bytes;
     if (location.size() > slab_bytes_) slabs_[slab].state = State::immovable;
@@ -38,6 +39,7 @@ void Slabs::restore(Location location) {
 }
 
 void Slabs::finish_restoring() {
+  const MutexLock lock(mutex_);
   for (Index index = 0; index < slabs_.size(); ++index) {
     Slab& slab = slabs_[index];
     slab.filled = std::max<std::uint64_t>(slab_bytes_, slab.live);
@@ -58,7 +60,7 @@ double Slabs::in_use(std::uint64_t ignored_slabs) const {
 }
 
 std::optional<Slabs::Room> Slabs::borrow(Stream stream, std::uint64_t size, Index spare) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (free_.size() < spare) return std::nullopt;
   auto& open = open_[static_cast<std::size_t>(stream)];
   while (size <= slab_bytes_ && !open.empty()) {
@@ -91,7 +93,7 @@ std::optional<Slabs::Index> Slabs::free_run(Index count) const {
 }
 
 void Slabs::fill(const Room& room, std::uint64_t live, std::span<const PageId> pages) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto list = listed_.find(room.first); list != listed_.end()) {
     list->second.insert(list->second.end(), pages.begin(), pages.end());
     // Tiny pages would make for a long list.
@@ -108,7 +110,7 @@ void Slabs::fill(const Room& room, std::uint64_t live, std::span<const PageId> p
 }
 
 void Slabs::give_back(Stream stream, const Room& room) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (room.count > 1 || room.used == slab_bytes_) {
     close(room);
   } else {
@@ -125,8 +127,8 @@ void Slabs::close(const Room& room) {
 }
 
 void Slabs::retain(Location location) {
-  const std::lock_guard lock(mutex_);
-  for_each_share(location, [&](Index slab, std::uint64_t bytes) {
+  const MutexLock lock(mutex_);
+  for_each_share(location, [&](Index slab, std::uint64_t bytes) STRAKE_REQUIRES(mutex_) {
     check(slabs_[slab].live >= bytes, "only an image that is in use is retained");
     slabs_[slab].live += bytes;
     slabs_[slab].filled += bytes;
@@ -136,8 +138,8 @@ void Slabs::retain(Location location) {
 
 void Slabs::release(Location location) {
   if (location.size() == 0) return;
-  const std::lock_guard lock(mutex_);
-  for_each_share(location, [&](Index slab, std::uint64_t bytes) {
+  const MutexLock lock(mutex_);
+  for_each_share(location, [&](Index slab, std::uint64_t bytes) STRAKE_REQUIRES(mutex_) {
     check(slabs_[slab].live >= bytes, "an image is released once");
     slabs_[slab].live -= bytes;
     live_bytes_ -= bytes;
@@ -147,7 +149,7 @@ void Slabs::release(Location location) {
 }
 
 void Slabs::expect_loss(Location location, std::uint64_t bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::uint64_t index = location.offset() / slab_bytes_;
   if (index >= slabs_.size()) return;  // The image has moved, and the file has shrunk.
   Slab& slab = slabs_[index];
@@ -164,25 +166,25 @@ void Slabs::bury_if_empty(Index slab) {
 }
 
 std::vector<Slabs::Index> Slabs::take_dead() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::exchange(newly_dead_, {});
 }
 
 void Slabs::free(const std::vector<Index>& dead) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Index slab : dead) slabs_[slab] = {};
   free_.insert(dead.begin(), dead.end());
   dead_slabs_ -= dead.size();
 }
 
 bool Slabs::begin_growing() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!shrinking_) ++growing_;
   return !shrinking_;
 }
 
 void Slabs::end_growing(std::uint64_t file_bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   while (slabs_.size() < file_bytes / slab_bytes_) {
     free_.insert(free_.end(), static_cast<Index>(slabs_.size()));
     slabs_.emplace_back();
@@ -191,12 +193,12 @@ void Slabs::end_growing(std::uint64_t file_bytes) {
 }
 
 void Slabs::keep_at_most(std::optional<std::size_t> free_slabs) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   most_kept_ = free_slabs;
 }
 
 bool Slabs::can_vacate_end(std::uint64_t bytes) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::size_t count = round_up(bytes, slab_bytes_) / slab_bytes_;
   return count <= slabs_.size() &&
          std::ranges::none_of(std::span(slabs_).last(count), [](const Slab& slab) {
@@ -210,7 +212,7 @@ bool Slabs::has_surplus() const {
 }
 
 std::optional<std::uint64_t> Slabs::begin_shrinking(std::uint64_t least_file_bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (growing_ > 0 || shrinking_) return std::nullopt;
   for (int left = slabs_per_shrink; left > 0 && has_surplus() && slabs_.back().state == State::free;
        --left) {
@@ -226,7 +228,7 @@ std::optional<std::uint64_t> Slabs::begin_shrinking(std::uint64_t least_file_byt
 }
 
 void Slabs::end_shrinking() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   shrinking_ = false;
 }
 
@@ -251,22 +253,22 @@ void Slabs::rank_victims() {
 }
 
 bool Slabs::overgrown() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return in_use(slack_slabs) > bound_;
 }
 
 std::uint64_t Slabs::bound() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return static_cast<std::uint64_t>(bound_);
 }
 
 void Slabs::forget_peak(double share) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   peak_ -= (peak_ - live_bytes_) * share;
 }
 
 std::optional<Slabs::Index> Slabs::pick_victim(bool eager) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto last = most_kept_ ? pick_from_end() : std::nullopt) return compacting_ = last;
   if (eager || in_use(dead_slabs_ + slack_slabs) > peak_ * space_target) {
     while (!victims_.empty() && !worth_compacting(victims_.back())) victims_.pop_back();
@@ -277,7 +279,7 @@ std::optional<Slabs::Index> Slabs::pick_victim(bool eager) {
 }
 
 std::optional<Slabs::Index> Slabs::pick_any_victim(std::uint64_t least_loss) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   compacting_.reset();
   for (Index index = 0; const Slab& slab : slabs_) {
     const std::uint64_t loss = slab.filled - slab.live + slab.expected_loss;
@@ -291,7 +293,7 @@ std::optional<Slabs::Index> Slabs::pick_any_victim(std::uint64_t least_loss) {
 }
 
 std::optional<Slabs::Index> Slabs::pick_set_aside() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (std::size_t left = slabs_.size(); left > 0; --left) {
     last_retried_ = static_cast<Index>((last_retried_ + 1) % slabs_.size());
     if (slabs_[last_retried_].state == State::set_aside) return compacting_ = last_retried_;
@@ -319,25 +321,25 @@ std::optional<Slabs::Index> Slabs::pick_from_end() {
 }
 
 std::optional<std::vector<PageId>> Slabs::pages_in(Index slab) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto list = listed_.find(slab);
   return list == listed_.end() ? std::nullopt : std::optional(list->second);
 }
 
 void Slabs::finish_compacting() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (compacting_) slabs_[*compacting_].state = State::set_aside;
 }
 
 std::optional<Slabs::Index> Slabs::next_in_use(Index from) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   while (from < slabs_.size() && slabs_[from].live == 0) ++from;
   return from < slabs_.size() ? std::optional(from) : std::nullopt;
 }
 
 std::map<Slabs::Index, std::uint64_t> Slabs::last_writes() const {
   std::map<Index, std::uint64_t> writes;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (Index index = 0; const Slab& slab : slabs_) {
     if (slab.state != State::free) writes.emplace_hint(writes.end(), index, slab.last_write);
     ++index;
@@ -346,7 +348,7 @@ std::map<Slabs::Index, std::uint64_t> Slabs::last_writes() const {
 }
 
 Slabs::Usage Slabs::usage() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return {live_bytes_, dead_slabs_ * slab_bytes_, free_.size() * slab_bytes_,
           slabs_.size() * slab_bytes_};
 }

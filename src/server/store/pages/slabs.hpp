@@ -2,11 +2,11 @@
 #include <array>
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "base/mutex.hpp"
 #include "model/address.hpp"
 #include "store/pages/location.hpp"
 
@@ -113,39 +113,39 @@ class Slabs {
   };
 
   template <class Change>
-  void for_each_share(Location location, Change change);
-  void note_live_bytes();
+  void for_each_share(Location location, Change change) STRAKE_REQUIRES(mutex_);
+  void note_live_bytes() STRAKE_REQUIRES(mutex_);
   // The bytes of the slabs that are not free.
-  [[nodiscard]] double in_use(std::uint64_t ignored_slabs) const;
-  [[nodiscard]] std::optional<Index> free_run(Index count) const;
-  void close(const Room& room);
-  void bury_if_empty(Index slab);
-  void rank_victims();
-  [[nodiscard]] bool worth_compacting(Index index) const;
-  [[nodiscard]] bool has_surplus() const;
-  [[nodiscard]] std::optional<Index> pick_from_end();
+  [[nodiscard]] double in_use(std::uint64_t ignored_slabs) const STRAKE_REQUIRES(mutex_);
+  [[nodiscard]] std::optional<Index> free_run(Index count) const STRAKE_REQUIRES(mutex_);
+  void close(const Room& room) STRAKE_REQUIRES(mutex_);
+  void bury_if_empty(Index slab) STRAKE_REQUIRES(mutex_);
+  void rank_victims() STRAKE_REQUIRES(mutex_);
+  [[nodiscard]] bool worth_compacting(Index index) const STRAKE_REQUIRES(mutex_);
+  [[nodiscard]] bool has_surplus() const STRAKE_REQUIRES(mutex_);
+  [[nodiscard]] std::optional<Index> pick_from_end() STRAKE_REQUIRES(mutex_);
 
   const std::uint64_t slab_bytes_;
   const std::size_t most_listed_;
-  mutable std::mutex mutex_;
-  std::vector<Slab> slabs_;
-  std::set<Index> free_;
-  std::map<Index, std::vector<PageId>> listed_;
-  std::array<std::vector<Room>, 2> open_;
-  std::vector<Index> newly_dead_;
-  std::vector<Index> victims_;       // The emptiest last.
-  std::optional<Index> compacting_;  // Until it dies.
-  std::optional<std::size_t> most_kept_;
-  Index last_retried_ = 0;
-  std::uint64_t writes_ = 0;
-  std::uint64_t live_bytes_ = 0;
-  double peak_ = 0;  // Of the live bytes.
+  mutable Mutex mutex_;
+  std::vector<Slab> slabs_ STRAKE_GUARDED_BY(mutex_);
+  std::set<Index> free_ STRAKE_GUARDED_BY(mutex_);
+  std::map<Index, std::vector<PageId>> listed_ STRAKE_GUARDED_BY(mutex_);
+  std::array<std::vector<Room>, 2> open_ STRAKE_GUARDED_BY(mutex_);
+  std::vector<Index> newly_dead_ STRAKE_GUARDED_BY(mutex_);
+  std::vector<Index> victims_ STRAKE_GUARDED_BY(mutex_);       // The emptiest last.
+  std::optional<Index> compacting_ STRAKE_GUARDED_BY(mutex_);  // Until it dies.
+  std::optional<std::size_t> most_kept_ STRAKE_GUARDED_BY(mutex_);
+  Index last_retried_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t writes_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t live_bytes_ STRAKE_GUARDED_BY(mutex_) = 0;
+  double peak_ STRAKE_GUARDED_BY(mutex_) = 0;  // Of the live bytes.
   // For the slabs in use. It falls only as the file shrinks, and stays above compaction's aim.
-  double bound_ = 0;
-  std::uint64_t dead_slabs_ = 0;
-  std::uint64_t released_since_ranking_ = 1;
-  int growing_ = 0;
-  bool shrinking_ = false;
+  double bound_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t dead_slabs_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t released_since_ranking_ STRAKE_GUARDED_BY(mutex_) = 1;
+  int growing_ STRAKE_GUARDED_BY(mutex_) = 0;
+  bool shrinking_ STRAKE_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace strake::storage

@@ -1,9 +1,9 @@
 #pragma once
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <utility>
 
+#include "base/mutex.hpp"
 #include "base/time.hpp"
 #include "store/pages/slabs.hpp"
 
@@ -26,7 +26,7 @@ class SlowFailures {
    public:
     Turn(SlowFailures& failures, Key key, Retry retry) : failures_(failures), key_(std::move(key)) {
       if (!failures_.any_) return;
-      const std::lock_guard lock(failures_.mutex_);
+      const MutexLock lock(failures_.mutex_);
       const auto known = failures_.images_.find(key_);
       if (known == failures_.images_.end()) return;
       State& state = known->second;
@@ -39,7 +39,7 @@ class SlowFailures {
     Turn& operator=(const Turn&) = delete;
     ~Turn() {
       if (!again_) return;
-      const std::lock_guard lock(failures_.mutex_);
+      const MutexLock lock(failures_.mutex_);
       failures_.images_.erase(key_);
       failures_.any_ = !failures_.images_.empty();
     }
@@ -48,7 +48,7 @@ class SlowFailures {
     // `disk_works` is from a read elsewhere, made since the failure.
     void failed_slowly(bool disk_works) {
       if (!disk_works) return;
-      const std::lock_guard lock(failures_.mutex_);
+      const MutexLock lock(failures_.mutex_);
       State& state = failures_.images_.try_emplace(key_, State::suspect).first->second;
       if (std::exchange(again_, false) && (leads_ || state == State::suspect)) state = State::bad;
       failures_.any_ = true;
@@ -65,8 +65,8 @@ class SlowFailures {
  private:
   enum class State : std::uint8_t { suspect, bad, being_tried };
 
-  std::mutex mutex_;
-  std::map<Key, State> images_;
+  Mutex mutex_;
+  std::map<Key, State> images_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<bool> any_ = false;
 };
 

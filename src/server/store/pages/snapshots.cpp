@@ -27,7 +27,7 @@ class storage::Snapshots::BackupHold {
  public:
   explicit BackupHold(std::shared_ptr<Snapshot::Pin> pin) : pin_(std::move(pin)) {
     Snapshots& owner = *pin_->owner;
-    const std::lock_guard lock(owner.mutex_);
+    const MutexLock lock(owner.mutex_);
     if (pin_->expired) return;
     owner.backups_.insert(pin_->commit);
     owner.has_backups_ = true;
@@ -37,7 +37,7 @@ class storage::Snapshots::BackupHold {
 
   ~BackupHold() {
     Snapshots& owner = *pin_->owner;
-    const std::lock_guard lock(owner.mutex_);
+    const MutexLock lock(owner.mutex_);
     if (pin_->expired) return;
     owner.backups_.erase(owner.backups_.find(pin_->commit));
     owner.has_backups_ = !owner.backups_.empty();
@@ -58,7 +58,7 @@ bool Snapshot::expired() const { return pin_ && pin_->expired; }
 void Snapshot::make_current() const { pin_->owner->current_ = commit_; }
 
 void Snapshot::note_viewers(std::vector<std::vector<CommitNumber>> users) const {
-  const std::lock_guard lock(pin_->owner->mutex_);
+  const MutexLock lock(pin_->owner->mutex_);
   pin_->owner->users_.swap(users);
 }
 
@@ -66,7 +66,7 @@ namespace storage {
 
 Snapshot Snapshots::pin(CommitNumber commit) {
   auto pin = std::make_shared<Snapshot::Pin>(shared_from_this(), commit);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   live_.emplace_hint(live_.end(), commit, Live{pin.get()});
   return {commit, std::move(pin)};
 }
@@ -78,26 +78,26 @@ Snapshot Snapshots::of_revision(CommitNumber commit) {
 void Snapshots::end_revision(const Snapshot& state) { state.pin_->expired = true; }
 
 std::optional<CommitNumber> Snapshots::newest_before(CommitNumber commit) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto after = live_.lower_bound(commit);
   return after == live_.begin() ? std::nullopt : std::optional(std::prev(after)->first);
 }
 
 std::optional<CommitNumber> Snapshots::oldest_from(CommitNumber commit) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = live_.lower_bound(commit);
   return found == live_.end() ? std::nullopt : std::optional(found->first);
 }
 
 std::vector<CommitNumber> Snapshots::backups() const {
   if (!has_backups_) return {};
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return {backups_.begin(), backups_.end()};
 }
 
 void Snapshots::keep(CommitNumber snapshot, PageId page, CommitNumber version) {
   constexpr std::size_t most_samples = 128;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = live_.find(snapshot);
   if (found == live_.end()) return released_.push_back({page});
   Live& state = found->second;
@@ -144,7 +144,7 @@ Snapshots::States Snapshots::sparing_the_modest(States states,
 
 std::vector<PageId> Snapshots::take_released(std::size_t limit) {
   std::vector<PageId> taken;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   while (!released_.empty() && taken.size() < limit) {
     taken.push_back(released_.front().back());
     released_.front().pop_back();
@@ -158,19 +158,19 @@ bool Snapshots::oldest_is_expendable() const {
 }
 
 bool Snapshots::can_release() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return !released_.empty() || oldest_is_expendable();
 }
 
 bool Snapshots::expire_oldest(bool spare_backups) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!oldest_is_expendable()) return false;
   probe<"snapshot expired">();
-  const auto spared = [&](CommitNumber commit) {
+  const auto spared = [&](CommitNumber commit) STRAKE_REQUIRES(mutex_) {
     return commit >= current_ || (spare_backups && backups_.contains(commit));
   };
-  const auto first =
-      std::ranges::find_if(live_, [&](const auto& state) { return !spared(state.first); });
+  const auto first = std::ranges::find_if(
+      live_, [&](const auto& state) STRAKE_REQUIRES(mutex_) { return !spared(state.first); });
   States chosen{first == live_.end() ? live_.begin() : first};
   std::vector<States> users;
   for (const std::vector<CommitNumber>& user : users_) {
@@ -208,17 +208,17 @@ std::optional<CommitNumber> Snapshots::expendable_backup() const {
 }
 
 bool Snapshots::can_expire_backup() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return expendable_backup().has_value();
 }
 
 bool Snapshots::has_released() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return !released_.empty();
 }
 
 bool Snapshots::expire_backup() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto backup = expendable_backup();
   if (!released_.empty() || !backup) return false;
   const auto state = live_.find(*backup);
@@ -228,7 +228,7 @@ bool Snapshots::expire_backup() {
 }
 
 void Snapshots::unpin(CommitNumber commit) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto found = live_.find(commit); found != live_.end()) release(found);
 }
 

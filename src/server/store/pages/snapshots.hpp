@@ -2,9 +2,9 @@
 #include <atomic>
 #include <deque>
 #include <map>
-#include <mutex>
 #include <set>
 
+#include "base/mutex.hpp"
 #include "store/store.hpp"
 
 namespace strake::storage {
@@ -57,22 +57,24 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   using States = std::vector<std::map<CommitNumber, Live>::iterator>;
 
   // About how many old versions any of these states sees. They ascend, and there is at least one.
-  [[nodiscard]] double seen_by(std::span<const States::value_type> states) const;
+  [[nodiscard]] double seen_by(std::span<const States::value_type> states) const
+      STRAKE_REQUIRES(mutex_);
   // One user's states, without those that it shares with users who keep far less, unless all are
   // so.
   [[nodiscard]] States sparing_the_modest(States states, std::span<const States> users) const;
-  [[nodiscard]] bool oldest_is_expendable() const;
-  [[nodiscard]] std::optional<CommitNumber> expendable_backup() const;
+  [[nodiscard]] bool oldest_is_expendable() const STRAKE_REQUIRES(mutex_);
+  [[nodiscard]] std::optional<CommitNumber> expendable_backup() const STRAKE_REQUIRES(mutex_);
   void unpin(CommitNumber commit);
-  void release(std::map<CommitNumber, Live>::iterator snapshot);
+  void release(std::map<CommitNumber, Live>::iterator snapshot) STRAKE_REQUIRES(mutex_);
 
   std::atomic<CommitNumber> current_ = 0;
-  mutable std::mutex mutex_;
-  std::map<CommitNumber, Live> live_;
-  std::multiset<CommitNumber> backups_;
+  mutable Mutex mutex_;
+  std::map<CommitNumber, Live> live_ STRAKE_GUARDED_BY(mutex_);
+  std::multiset<CommitNumber> backups_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<bool> has_backups_ = false;
-  std::vector<std::vector<CommitNumber>> users_;  // See Snapshot::note_viewers().
-  std::deque<std::vector<PageId>> released_;
+  // See Snapshot::note_viewers().
+  std::vector<std::vector<CommitNumber>> users_ STRAKE_GUARDED_BY(mutex_);
+  std::deque<std::vector<PageId>> released_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::storage

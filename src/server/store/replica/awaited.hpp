@@ -1,9 +1,9 @@
 #pragma once
 #include <functional>
 #include <map>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.hpp"
 #include "store/disk.hpp"
 
 namespace strake::storage {
@@ -16,7 +16,7 @@ class Awaited {
 
   // `on_wanted` is called on a reader's thread, when that begins to wait. Null ends all waits.
   void listen(std::function<void()> on_wanted) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     on_wanted_ = std::move(on_wanted);
   }
 
@@ -28,7 +28,7 @@ class Awaited {
   // Gives up after about two seconds.
   [[nodiscard]] std::optional<Copy> await(const Key& key) {
     constexpr int most_polls = 2000;
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (!on_wanted_) return std::nullopt;
     const auto notify = on_wanted_;
     const auto answer =
@@ -45,7 +45,7 @@ class Awaited {
 
   [[nodiscard]] std::vector<Key> wanted(std::size_t most) {
     std::vector<Key> keys;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [key, answer] : answers_) {
       if (keys.size() < most) keys.push_back(key);
     }
@@ -53,15 +53,15 @@ class Awaited {
   }
 
   void give(const Key& key, const Copy& copy) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (const auto found = answers_.extract(key)) *found.mapped() = copy;
   }
 
  private:
   Disk& disk_;
-  std::mutex mutex_;  // Guards the rest, and the answers.
-  std::function<void()> on_wanted_;
-  std::map<Key, std::shared_ptr<std::optional<Copy>>> answers_;
+  Mutex mutex_;  // Guards the rest, and the answers.
+  std::function<void()> on_wanted_ STRAKE_GUARDED_BY(mutex_);
+  std::map<Key, std::shared_ptr<std::optional<Copy>>> answers_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::storage

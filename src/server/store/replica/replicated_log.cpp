@@ -112,12 +112,12 @@ void ReplicatedLog::push(Group group, Origin origin, std::uint64_t growth) {
 }
 
 bool ReplicatedLog::has_hidden_revocation() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::min(revocation_end_, last().end.address) > visible_.address;
 }
 
 LogProgress ReplicatedLog::progress() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return {last().end, forced_, marked_, durable_, visible_, last().term.term, last().commit};
 }
 
@@ -134,8 +134,8 @@ Acceptance ReplicatedLog::accept(Bytes bytes, bool sole) {
   const Space::Demand demand = demand_of(*refused_, parts_.contents.index);
   const RevisionRoom kept = kept_by(*refused_, parts_.contents.index);
 
-  const std::lock_guard admitting(parts_.space.admitting);
-  const std::lock_guard lock(mutex_);
+  const MutexLock admitting(parts_.space.admitting);
+  const MutexLock lock(mutex_);
   check(!leads_, "a primary takes no other's log");
   if (const auto verdict = judge_place(*refused_)) return *verdict;
   if (const Admission admission = reserve_for(*refused_, kept.added_to(demand), sole);
@@ -228,7 +228,7 @@ void ReplicatedLog::renew_promises() {
 }
 
 std::vector<Space::Demand> ReplicatedLog::prepare_for(std::vector<Space::Demand> wanted) {
-  const std::lock_guard admitting(parts_.space.admitting);
+  const MutexLock admitting(parts_.space.admitting);
   std::erase_if(wanted, [&](const Space::Demand& demand) {
     const bool refused = unless_log_is_held(parts_.space.check(demand)) == Admission::disk_full ||
                          (parts_.space.stuck && demand.pages > 0);
@@ -240,14 +240,14 @@ std::vector<Space::Demand> ReplicatedLog::prepare_for(std::vector<Space::Demand>
 // Durability
 
 bool ReplicatedLog::note_durable(LogPoint point) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (at(point.address).end != point) return false;
   durable_if_forced_ = std::max(durable_if_forced_, point.address);
   return advance_durable();
 }
 
 bool ReplicatedLog::note_replicated(std::uint64_t if_forced, std::uint64_t if_marked) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   durable_if_forced_ = if_forced;
   durable_if_marked_ = if_marked;
   return advance_durable();
@@ -265,12 +265,12 @@ bool ReplicatedLog::advance_durable() {
 }
 
 void ReplicatedLog::mark_every_force(bool every) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   mark_every_force_ = every;
 }
 
 void ReplicatedLog::request_mark() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   mark_requested_ = marked_ < durable_.address;
 }
 
@@ -282,8 +282,8 @@ bool ReplicatedLog::wants_mark() const {
 
 std::optional<std::vector<Buffer>> ReplicatedLog::lead(std::uint64_t epoch, Term term) {
   LogWriter& writer = parts_.writer;
-  const std::lock_guard admitting(parts_.space.admitting);
-  const std::lock_guard lock(mutex_);
+  const MutexLock admitting(parts_.space.admitting);
+  const MutexLock lock(mutex_);
   check(!leads_, "a store leads once at most");
   std::vector<LogRecord> records;
   records.emplace_back(EpochRecord{last().epochs, {epoch, last().commit}});
@@ -314,14 +314,14 @@ void ReplicatedLog::halt(const std::string& reason) {
   halted_ = reason.substr(0, longest_reason);
   publishing_ = false;
   const Term term = progress().term;
-  const std::lock_guard admitting(parts_.space.admitting);
+  const MutexLock admitting(parts_.space.admitting);
   if (parts_.writer.promised() + LogWriter::room_for(0) <= parts_.segments.writable_end()) {
     parts_.writer.append(TermRecord{term, parts_.identity.history, halted_});
   }
 }
 
 void ReplicatedLog::set_standby_rooms(std::vector<StandbyRoom> rooms) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   credits_.emplace();
   for (StandbyRoom& standby : rooms) {
     // It is not known how much the log that it lacks would take.
@@ -333,7 +333,7 @@ void ReplicatedLog::set_standby_rooms(std::vector<StandbyRoom> rooms) {
 
 Admission ReplicatedLog::admit(const Space::Demand& demand, std::uint64_t growth, Admission own) {
   if (own != Admission::granted) return unless_log_is_held(own);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (last().end.address - visible_.address >= most_groups_waiting * parts_.options.group_bytes) {
     return Admission::later;
   }
@@ -344,7 +344,7 @@ Admission ReplicatedLog::admit(const Space::Demand& demand, std::uint64_t growth
 
 Admission ReplicatedLog::admit_small(Admission own) {
   if (own != Admission::granted) return unless_log_is_held(own);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return check_standbys({.empties = true});
 }
 
@@ -374,19 +374,19 @@ Admission ReplicatedLog::check_standbys(const Space::Demand& demand) {
 }
 
 std::vector<Space::Demand> ReplicatedLog::take_wanted() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::exchange(wanted_, {});
 }
 
 // Forcing
 
 bool ReplicatedLog::has_work() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return forced_ != last().end || wants_mark();
 }
 
 bool ReplicatedLog::force(const std::function<void(CommitNumber)>& await_followers) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   writing_ = true;
   lock.unlock();
   const bool sealed = force_sealed();
@@ -410,7 +410,7 @@ bool ReplicatedLog::force(const std::function<void(CommitNumber)>& await_followe
 
 // Forces all that another thread has appended. Groups that lie together in memory share a write.
 bool ReplicatedLog::force_sealed() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const LogPoint from = forced_;
   const bool cut = std::exchange(cut_, false);
   Bytes run;
@@ -442,7 +442,7 @@ bool ReplicatedLog::force_appends() {
   if (records.empty()) return false;
   Group sealed = parts_.writer.seal_group(std::move(records), parts_.disk.now());
   const std::uint64_t growth = demand_of(sealed, parts_.contents.index).pages;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   push(std::move(sealed), Origin::appends, growth);
   const Group& group = pending_.back().group;  // It stays put until it is forced.
   lock.unlock();
@@ -455,7 +455,7 @@ bool ReplicatedLog::force_appends() {
 
 void ReplicatedLog::note_forced(LogPoint end) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     forced_ = end;
     advance_durable();
   }
@@ -466,7 +466,7 @@ void ReplicatedLog::note_forced(LogPoint end) {
 // make room.
 void ReplicatedLog::move_mark(std::uint64_t address) {
   if (address > parts_.end_mark.address()) parts_.end_mark.advance(address);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   marked_ = std::max(marked_, address);
   advance_durable();
 }
@@ -478,7 +478,7 @@ void ReplicatedLog::mark_durable() { move_mark(progress().durable.address); }
 std::optional<Forced> ReplicatedLog::index() {
   const LogPosition before = indexed_;
   std::vector<Redo> leading_parts;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (first_.end != durable_) {
     auto [group, origin, after] = std::move(pending_.front());
     pending_.pop_front();
@@ -523,7 +523,7 @@ void ReplicatedLog::apply_anothers(Group& group) {
   parts_.contents.apply(group, true, /*admitted=*/false);
   parts_.contents.admitted_growth -= settled;
   if (new_epoch) {  // One follows every cut, too.
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     renew_promises();
   }
   parts_.contents.newest().make_current();

@@ -1,4 +1,5 @@
 #pragma once
+#include "base/mutex.hpp"
 #include "store/recovery.hpp"
 #include "store/replica/parts.hpp"
 
@@ -132,18 +133,18 @@ class ReplicatedLog {
     std::uint64_t growth = 0;  // Of the log that it had taken, as in Summary.
   };
 
-  // These need the mutex.
-  [[nodiscard]] const Summary& last() const;
+  [[nodiscard]] const Summary& last() const STRAKE_REQUIRES(mutex_);
   // Of the last point that is not past `address`, or else of the first that is known.
-  [[nodiscard]] const Summary& at(std::uint64_t address) const;
-  void push(Group group, Origin origin, std::uint64_t growth);
-  bool advance_durable();
-  void cut(LogPoint point);
+  [[nodiscard]] const Summary& at(std::uint64_t address) const STRAKE_REQUIRES(mutex_);
+  void push(Group group, Origin origin, std::uint64_t growth) STRAKE_REQUIRES(mutex_);
+  bool advance_durable() STRAKE_REQUIRES(mutex_);
+  void cut(LogPoint point) STRAKE_REQUIRES(mutex_);
   // Revisions then have room promised for what the pending groups leave behind, and no more.
-  void renew_promises();
-  [[nodiscard]] std::optional<Acceptance> judge_place(const Group& group) const;
-  [[nodiscard]] bool wants_mark() const;
-  [[nodiscard]] Admission check_standbys(const Space::Demand& demand);
+  void renew_promises() STRAKE_REQUIRES(mutex_);
+  [[nodiscard]] std::optional<Acceptance> judge_place(const Group& group) const
+      STRAKE_REQUIRES(mutex_);
+  [[nodiscard]] bool wants_mark() const STRAKE_REQUIRES(mutex_);
+  [[nodiscard]] Admission check_standbys(const Space::Demand& demand) STRAKE_REQUIRES(mutex_);
 
   [[nodiscard]] Admission reserve_for(const Group& group, const Space::Demand& demand, bool sole);
   [[nodiscard]] Admission unless_log_is_held(Admission admission);
@@ -166,25 +167,26 @@ class ReplicatedLog {
   LogPosition indexed_ = 0;
   std::map<TransactionId, std::uint64_t> unfinished_growth_;  // Of other servers' transactions.
 
-  mutable std::mutex mutex_;  // Guards the rest.
-  Summary first_;             // Of all before `pending_`.
-  std::deque<Pending> pending_;
-  LogPoint forced_;
-  std::uint64_t marked_;
-  LogPoint durable_;
-  LogPoint visible_;
-  std::uint64_t durable_if_forced_;
-  std::uint64_t durable_if_marked_ = 0;
-  bool leads_ = false;
-  std::uint64_t opening_end_ = 0;
-  std::uint64_t revocation_end_ = 0;  // Of the last group that had one.
-  bool writing_ = false;
-  bool cut_ = false;  // The writer has yet to go back to `forced_`.
-  bool mark_every_force_ = false;
-  bool mark_requested_ = false;
-  std::optional<std::vector<Credit>> credits_;  // Nothing until the standbys have said.
-  std::uint64_t admitted_growth_ = 0;           // As in Summary.
-  std::vector<Space::Demand> wanted_;
+  mutable Mutex mutex_;
+  Summary first_ STRAKE_GUARDED_BY(mutex_);  // Of all before `pending_`.
+  std::deque<Pending> pending_ STRAKE_GUARDED_BY(mutex_);
+  LogPoint forced_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t marked_ STRAKE_GUARDED_BY(mutex_);
+  LogPoint durable_ STRAKE_GUARDED_BY(mutex_);
+  LogPoint visible_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t durable_if_forced_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t durable_if_marked_ STRAKE_GUARDED_BY(mutex_) = 0;
+  bool leads_ STRAKE_GUARDED_BY(mutex_) = false;
+  std::uint64_t opening_end_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t revocation_end_ STRAKE_GUARDED_BY(mutex_) = 0;  // Of the last group that had one.
+  bool writing_ STRAKE_GUARDED_BY(mutex_) = false;
+  bool cut_ STRAKE_GUARDED_BY(mutex_) = false;  // The writer has yet to go back to `forced_`.
+  bool mark_every_force_ STRAKE_GUARDED_BY(mutex_) = false;
+  bool mark_requested_ STRAKE_GUARDED_BY(mutex_) = false;
+  // Nothing until the standbys have said.
+  std::optional<std::vector<Credit>> credits_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t admitted_growth_ STRAKE_GUARDED_BY(mutex_) = 0;  // As in Summary.
+  std::vector<Space::Demand> wanted_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::storage

@@ -18,7 +18,7 @@ void AccountHistory::restore(const AccountRecord& record) {
 }
 
 void AccountHistory::add(const Group& group) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!free_log_) free_log_ = {group.begin.address};
   free_log_->end = group.end;
   for (const LogRecord& any : group.records) {
@@ -32,7 +32,7 @@ void AccountHistory::add(const Group& group) {
 
 template <class Wanted>
 std::optional<Accounts> AccountHistory::fold(Wanted wanted) const {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::vector<Entry> entries = entries_;
   lock.unlock();  // Commits would wait for it.
   std::optional<Accounts> accounts = restored_;
@@ -55,14 +55,14 @@ std::optional<Accounts> AccountHistory::before(std::uint64_t address) const {
 }
 
 AccountFreeLog AccountHistory::free_log() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return free_log_.value_or(AccountFreeLog{});
 }
 
 std::vector<SharedAccountRecord> AccountHistory::between(std::uint64_t begin,
                                                          std::uint64_t end) const {
   std::vector<SharedAccountRecord> records;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (auto entry = std::ranges::lower_bound(entries_, begin, {}, &Entry::address);
        entry != entries_.end() && entry->address < end; ++entry) {
     records.push_back(entry->record);
@@ -75,7 +75,7 @@ std::vector<SharedAccountRecord> AccountHistory::whole_before(std::uint64_t addr
   if (!accounts) return {};
   const SharedAccountRecord whole(as_record(*accounts));
   std::uint64_t bytes = growth_of(*whole);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Entry& entry : entries_)
     bytes += entry.address < address ? 0 : growth_of(*entry.record);
   bytes_ = bytes;

@@ -1,7 +1,7 @@
 #pragma once
 #include <atomic>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "store/log/records.hpp"
 
 namespace strake::storage {
@@ -44,9 +44,9 @@ class AccountHistory {
   [[nodiscard]] std::optional<Accounts> fold(Wanted wanted) const;
 
   std::optional<Accounts> restored_;  // Fixed once the checkpoint is loaded.
-  mutable std::mutex mutex_;
-  std::vector<Entry> entries_;
-  std::optional<AccountFreeLog> free_log_;
+  mutable Mutex mutex_;
+  std::vector<Entry> entries_ STRAKE_GUARDED_BY(mutex_);
+  std::optional<AccountFreeLog> free_log_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<std::uint64_t> bytes_ = 0;
 };
 

@@ -39,7 +39,7 @@ Checkpoints::Checkpoints(Disk& disk, Root root, PageIndex& index, PageFile& file
     : disk_(disk), index_(index), file_(file), ledger_(ledger), root_(std::move(root)) {}
 
 Root Checkpoints::root() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return root_;
 }
 
@@ -65,8 +65,9 @@ CommitNumber Checkpoints::load() {
       [&]<class Record>(const std::vector<Record>& records) {
         for (const Record& record : records) ledger_.add(record);
       }};
-  read_journal(disk_, root_, [&](JournalEntry entry) { std::visit(load_entry, std::move(entry)); });
-  ledger_.add(root_.term);
+  read_journal(disk_, root(),
+               [&](JournalEntry entry) { std::visit(load_entry, std::move(entry)); });
+  ledger_.add(root().term);
   std::ignore = ledger_.take_changed_extents();
   receipts_through_ = ledger_.receipts().newest();
   epochs_ = ledger_.epochs().size();
@@ -103,14 +104,16 @@ void Checkpoints::load_pages(Bytes runs) {
 }
 
 void Checkpoints::confirm(std::uint64_t log_end, bool parts_marked, bool member) {
+  MutexLock lock(mutex_);
   root_.member = member;
   root_.log_end = log_end;
   root_.log_has_parity = true;
   root_.parts_marked = parts_marked;
+  lock.unlock();
   // The copies may differ, or one be unforced, and the files that the older needs are about to go.
-  repair_root(*open_existing(disk_, root_name), root_);
+  repair_root(*open_existing(disk_, root_name), root());
   file_.force();  // The last run may have died between growing it and forcing it.
-  retire_other_journals(disk_, root_);
+  retire_other_journals(disk_, root());
   ledger_.receipts().remove_strays();
   is_in_log_folder_ = is_relocated(journal_file());
 }
@@ -130,7 +133,7 @@ void Checkpoints::record_log_end(std::uint64_t log_end, std::uint64_t followed) 
 void Checkpoints::publish(Root next) {
   next.account_free = ledger_.accounts().free_log();
   write_root(*open_existing(disk_, root_name), next);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   root_ = next;
 }
 

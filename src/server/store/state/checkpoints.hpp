@@ -1,4 +1,5 @@
 #pragma once
+#include "base/mutex.hpp"
 #include "store/log/writer.hpp"
 #include "store/state/journal.hpp"
 
@@ -105,8 +106,8 @@ class Checkpoints {
   PageIndex& index_;
   PageFile& file_;
   Ledger& ledger_;
-  mutable std::mutex mutex_;
-  Root root_;
+  mutable Mutex mutex_;
+  Root root_ STRAKE_GUARDED_BY(mutex_);
 
   // What the journal lacks. It stays here if a checkpoint fails.
   std::vector<PageId> changed_pages_;

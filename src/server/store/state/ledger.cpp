@@ -32,7 +32,7 @@ Ledger::Ledger(Disk& disk, std::uint64_t salt)
     : extents_{{tree_file, system_pages}, {chunk_file, system_pages}}, receipts_(disk, salt) {}
 
 void Ledger::add(const Receipt& receipt) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   SessionVerdicts& verdicts = sessions_[receipt.session];
   SessionVerdicts block{packed_.block_for(receipt.session, receipt.sequence)};
   SessionVerdicts& home = block.ranges.empty() ? verdicts : block;
@@ -56,7 +56,7 @@ void Ledger::pack_older(SessionKey key, SessionVerdicts& verdicts) {
 }
 
 void Ledger::add(const ExtentRecord& record) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (record.index > extents_.size()) throw Malformed("an extent is missing before this one");
   if (record.index == extents_.size()) extents_.emplace_back();
   if (std::exchange(extents_[record.index], record.extent) != record.extent) {
@@ -65,22 +65,22 @@ void Ledger::add(const ExtentRecord& record) {
 }
 
 void Ledger::add(const EpochRecord& record) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (record.index == epochs_.size()) epochs_.push_back(record.epoch);
 }
 
 void Ledger::add(const LoggedTerm& term) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (term.end > term_.end) term_ = term;
 }
 
 LoggedTerm Ledger::term() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return term_;
 }
 
 void Ledger::restore(SessionRecord record) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto [session, added] = sessions_.try_emplace(record.key, std::move(record.verdicts));
   if (!added) throw Malformed("a session is listed twice");
   ranges_ += session->second.ranges.size();
@@ -89,7 +89,7 @@ void Ledger::restore(SessionRecord record) {
 
 Verdict Ledger::verdict(const TransactionId& id) {
   const SessionKey key{id.epoch, id.session};
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto found = sessions_.find(key);
   const bool committed =
       found != sessions_.end() &&
@@ -110,17 +110,17 @@ Verdict Ledger::verdict(const TransactionId& id) {
 }
 
 std::vector<Epoch> Ledger::epochs() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return epochs_;
 }
 
 std::vector<Extent> Ledger::extents() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return extents_;
 }
 
 std::optional<FileId> Ledger::file_of(PageId page) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const ExtentIndex index = extent_of(page);
   if (index >= extents_.size() || page % extent_pages >= extents_[index].pages) return std::nullopt;
   return extents_[index].file;
@@ -130,14 +130,14 @@ std::uint64_t Ledger::encoded_bytes() const {
   const std::uint64_t filed = receipts_.filed_through();
   const std::uint64_t receipts = (receipts_.newest() - filed) * sizeof(Receipt) +
                                  receipts_.files().size() * sizeof(ReceiptFile);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return receipts + accounts_.encoded_bytes() + epochs_.size() * sizeof(EpochRecord) +
          extents_.size() * sizeof(ExtentRecord) + sessions_.size() * encoded_size(SessionRecord{}) +
          ranges_ * sizeof(SessionVerdicts::Range);
 }
 
 std::map<ExtentIndex, Extent> Ledger::take_changed_extents() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::exchange(changed_extents_, {});
 }
 
@@ -145,7 +145,7 @@ std::vector<SessionRecord> Ledger::sessions_after(std::optional<SessionKey> key)
   constexpr std::size_t ranges_per_step = 4096;
   std::vector<SessionRecord> records;
   std::size_t ranges = 0;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (auto session = key ? sessions_.upper_bound(*key) : sessions_.begin();
        session != sessions_.end() && ranges < ranges_per_step; ++session) {
     SessionVerdicts whole = session->second;

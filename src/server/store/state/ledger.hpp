@@ -1,6 +1,7 @@
 #pragma once
 #include <map>
 
+#include "base/mutex.hpp"
 #include "store/state/account_history.hpp"
 #include "store/state/packed_ranges.hpp"
 #include "store/state/root.hpp"
@@ -52,16 +53,18 @@ class Ledger {
   [[nodiscard]] std::vector<SessionRecord> sessions_after(std::optional<SessionKey> key) const;
 
  private:
-  void pack_older(SessionKey key, SessionVerdicts& verdicts);
+  void pack_older(SessionKey key, SessionVerdicts& verdicts) STRAKE_REQUIRES(mutex_);
 
-  mutable std::mutex mutex_;
-  std::vector<Epoch> epochs_;
-  LoggedTerm term_;
-  std::vector<Extent> extents_;
-  std::map<ExtentIndex, Extent> changed_extents_;
-  std::map<SessionKey, SessionVerdicts> sessions_;  // With only the newest few of their ranges.
-  PackedRanges packed_;                             // The rest.
-  std::uint64_t ranges_ = 0;                        // Of all sessions, in both.
+  mutable Mutex mutex_;
+  std::vector<Epoch> epochs_ STRAKE_GUARDED_BY(mutex_);
+  LoggedTerm term_ STRAKE_GUARDED_BY(mutex_);
+  std::vector<Extent> extents_ STRAKE_GUARDED_BY(mutex_);
+  std::map<ExtentIndex, Extent> changed_extents_ STRAKE_GUARDED_BY(mutex_);
+  // With only the newest few of their ranges.
+  std::map<SessionKey, SessionVerdicts> sessions_ STRAKE_GUARDED_BY(mutex_);
+  PackedRanges packed_ STRAKE_GUARDED_BY(mutex_);  // The rest.
+  // Of all sessions, in both.
+  std::uint64_t ranges_ STRAKE_GUARDED_BY(mutex_) = 0;
   Receipts receipts_;
   AccountHistory accounts_;
 };

@@ -57,17 +57,17 @@ std::string Receipts::find_name(const ReceiptFile& file) const {
 }
 
 void Receipts::add(const Receipt& receipt) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (receipt.commit == filed_through_ + recent_.size() + 1) recent_.push_back(receipt);
 }
 
 CommitNumber Receipts::newest() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return filed_through_ + recent_.size();
 }
 
 std::vector<Receipt> Receipts::after(CommitNumber commit, std::size_t limit) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto begin = std::ranges::upper_bound(recent_, commit, {}, &Receipt::commit);
   const auto count = std::min({limit, receipts_per_step, std::size_t(recent_.end() - begin)});
   return {begin, begin + static_cast<std::ptrdiff_t>(count)};
@@ -222,7 +222,7 @@ bool Receipts::file(std::size_t count, CommitNumber through, bool relocate, cons
   if (relocate) disk_.force_folder(state_folder);  // A stray that came back there would hide it.
 
   probe<"commit numbers filed">();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   age_files();
   files_.push_back(added);
   forget_filed(added.last);
@@ -241,18 +241,18 @@ void Receipts::age_files() {
 }
 
 void Receipts::retire_files() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   age_files();
   std::erase_if(files_, [](const ReceiptFile& file) { return file.age > retention.count(); });
 }
 
 std::vector<ReceiptFile> Receipts::files() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return files_;
 }
 
 CommitNumber Receipts::filed_through() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return filed_through_;
 }
 
@@ -268,7 +268,7 @@ void Receipts::remove_strays() {
 }
 
 void Receipts::restore(std::vector<ReceiptFile> files, CommitNumber filed_through) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   files_ = std::move(files);
   for (ReceiptFile& file : files_) {
     // No checkpoint lists a file that old, so this is format 1's date.

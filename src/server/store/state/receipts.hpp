@@ -1,7 +1,7 @@
 #pragma once
 #include <deque>
-#include <mutex>
 
+#include "base/mutex.hpp"
 #include "store/frame.hpp"
 #include "store/state/relocation.hpp"
 
@@ -88,17 +88,18 @@ class Receipts {
   [[nodiscard]] std::vector<Receipt> read_or_mend(File& opened, const ReceiptFile& file,
                                                   std::uint64_t index) const;
   // Both need the mutex.
-  void forget_filed(CommitNumber through);
-  void age_files();
+  void forget_filed(CommitNumber through) STRAKE_REQUIRES(mutex_);
+  void age_files() STRAKE_REQUIRES(mutex_);
 
   Disk& disk_;
   const std::uint64_t salt_;
   Rescue rescue_;
-  mutable std::mutex mutex_;
-  std::deque<Receipt> recent_;  // One for each commit after `filed_through_`.
-  std::vector<ReceiptFile> files_;
-  Time aged_at_;  // When the files had their ages.
-  CommitNumber filed_through_ = 0;
+  mutable Mutex mutex_;
+  // One for each commit after `filed_through_`.
+  std::deque<Receipt> recent_ STRAKE_GUARDED_BY(mutex_);
+  std::vector<ReceiptFile> files_ STRAKE_GUARDED_BY(mutex_);
+  Time aged_at_ STRAKE_GUARDED_BY(mutex_);  // When the files had their ages.
+  CommitNumber filed_through_ STRAKE_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace strake::storage
