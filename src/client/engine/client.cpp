@@ -55,7 +55,7 @@ Client::~Client() {
 
 void Client::disown() noexcept {
   disowned_ = true;
-  contain([&] {
+  contain([&]() STRAKE_REQUIRES(client_mutex) {
     trouble_ = {Cause::misuse,
                 "this connection belongs to the process that forked this one: connect again here"};
     if (current_) current_->session.fail_all(trouble_);

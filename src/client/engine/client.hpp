@@ -6,6 +6,7 @@
 #include <strake/counters.hpp>
 
 #include "engine/claimed_objects.hpp"
+#include "engine/client_lock.hpp"
 #include "engine/failure_detector.hpp"
 #include "engine/feeds.hpp"
 #include "engine/fork_guard.hpp"
@@ -44,8 +45,8 @@ class Client final : private Link::Listener {
   Client(std::unique_ptr<Link> link, Settings settings);
   ~Client() override;
 
-  // Throws Misuse in a forked child.
-  void check_process() const;
+  // Throws Misuse in a forked child. There `trouble_` never changes, so it takes no lock.
+  void check_process() const STRAKE_UNCHECKED;
   // Valid while the present session lasts.
   [[nodiscard]] TransactionId new_transaction_id();
   [[nodiscard]] Verdict outcome(const TransactionId& id);
@@ -80,7 +81,7 @@ class Client final : private Link::Listener {
   [[nodiscard]] bool over(Time deadline) { return now() >= deadline || link_->interrupted(); }
   // Has each thread that waits look whether it is to give up.
   void wake_waiters() {
-    const std::scoped_lock lock(mutex_);
+    const Lock lock(mutex_);
     link_->wake();
   }
   [[nodiscard]] std::uint64_t random();
@@ -100,7 +101,7 @@ class Client final : private Link::Listener {
   friend class Watcher;
   friend class SerialOrders;
   friend class Work;
-  using Lock = std::unique_lock<std::mutex>;
+  using Lock = ClientLock;
 
   // What ends with the session.
   struct Current {
@@ -110,7 +111,7 @@ class Client final : private Link::Listener {
     HashSet<std::uint64_t> unused;  // Sequences from new_transaction_id() that are free to commit.
     HashSet<protocol::Key> claims;
     Feeds feeds;
-    FailureDetector suspicion{next_sequence};
+    FailureDetector failure_detector{next_sequence};
   };
 
   void on_connected(Link::Attempt attempt) override;
@@ -121,30 +122,32 @@ class Client final : private Link::Listener {
   void on_waiting(Link::Attempt attempt, std::uint64_t message, Time when) override;
   void on_receiving(Link::Attempt attempt, Time when) override;
   void on_tick() override;
-  void take(Link::Attempt attempt, protocol::ServerFrame frame);
-  void take(protocol::ServerMessage message);
-  void welcome(Link::Attempt attempt, const protocol::Welcome& welcome);
-  void mind_bells();
-  void plan_ticks();
-  [[nodiscard]] bool heeds(Link::Attempt attempt) const {
+  void take(Link::Attempt attempt, protocol::ServerFrame frame) STRAKE_REQUIRES(client_mutex);
+  void take(protocol::ServerMessage message) STRAKE_REQUIRES(client_mutex);
+  void welcome(Link::Attempt attempt, const protocol::Welcome& welcome)
+      STRAKE_REQUIRES(client_mutex);
+  void mind_bells() STRAKE_REQUIRES(client_mutex);
+  void plan_ticks() STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] bool heeds(Link::Attempt attempt) const STRAKE_REQUIRES(client_mutex) {
     return !closing_ && search_.under_way(attempt);
   }
-  [[nodiscard]] bool is_session(Link::Attempt attempt) const {
+  [[nodiscard]] bool is_session(Link::Attempt attempt) const STRAKE_REQUIRES(client_mutex) {
     return current_ && attempt == search_.session();
   }
-  void note_sign_of_life();
+  void note_sign_of_life() STRAKE_REQUIRES(client_mutex);
   // Looks for a server, if there is no session or its server may have been replaced.
-  void search();
-  void end_attempt(Link::Attempt attempt, const protocol::Failure& why);
+  void search() STRAKE_REQUIRES(client_mutex);
+  void end_attempt(Link::Attempt attempt, const protocol::Failure& why)
+      STRAKE_REQUIRES(client_mutex);
   // Ends the session or, if there is none, every attempt.
-  void drop(const protocol::Failure& why);
+  void drop(const protocol::Failure& why) STRAKE_REQUIRES(client_mutex);
 
-  void disown() noexcept;
+  void disown() noexcept STRAKE_REQUIRES(client_mutex);
   // Whether no session can ever be had. The second then throws.
-  [[nodiscard]] bool barred() const;
-  void raise_if_barred() const;
+  [[nodiscard]] bool barred() const STRAKE_REQUIRES(client_mutex);
+  void raise_if_barred() const STRAKE_REQUIRES(client_mutex);
   // Ends the session if the connection is broken.
-  void drop_if_broken() noexcept;
+  void drop_if_broken() noexcept STRAKE_REQUIRES(client_mutex);
   // Runs `f`. If that throws, the connection is broken.
   template <class F>
   void contain(F f) noexcept {
@@ -155,73 +158,85 @@ class Client final : private Link::Listener {
     }
   }
 
-  [[nodiscard]] bool connected() const { return current_ && !broken_; }
+  [[nodiscard]] bool connected() const STRAKE_REQUIRES(client_mutex) {
+    return current_ && !broken_;
+  }
   [[nodiscard]] Time deadline() { return later(now(), settings_.timeout); }
   // Unlocks for a while. It has the lock again, even if it throws.
-  void wait(Lock& lock, Time deadline);
-  void back_off(Lock& lock, unsigned retries);
-  Current& await_session(Lock& lock, Time deadline);
-  [[nodiscard]] TransactionId next_id();
-  [[nodiscard]] bool issued_now(const TransactionId& id) const;
+  void wait(Lock& lock, Time deadline) STRAKE_REQUIRES(client_mutex);
+  void back_off(Lock& lock, unsigned retries) STRAKE_REQUIRES(client_mutex);
+  Current& await_session(Lock& lock, Time deadline) STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] TransactionId next_id() STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] bool issued_now(const TransactionId& id) const STRAKE_REQUIRES(client_mutex);
   // Throws unless the id is from new_transaction_id(), and free to commit.
-  void require_unused(Lock& lock, const TransactionId& id);
+  void require_unused(Lock& lock, const TransactionId& id) STRAKE_REQUIRES(client_mutex);
 
-  void send(const protocol::ClientMessage& message);
-  void tell(protocol::Request request = {}) noexcept;
-  void announce_end(protocol::Key key) noexcept;
-  [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, Footprint* asker = nullptr);
+  void send(const protocol::ClientMessage& message) STRAKE_REQUIRES(client_mutex);
+  void tell(protocol::Request request = {}) noexcept STRAKE_REQUIRES(client_mutex);
+  void announce_end(protocol::Key key) noexcept STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request, Footprint* asker = nullptr)
+      STRAKE_REQUIRES(client_mutex);
   // If it throws, the request may or may not arrive.
-  void ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker);
+  void ask(protocol::Request request, const std::shared_ptr<Call>& call, Footprint* asker)
+      STRAKE_REQUIRES(client_mutex);
   // Every wait for a reply. Says whether it has come. It puts off `deadline` as LinkProgress says,
   // and ends at `latest` all the same.
-  [[nodiscard]] bool await(Lock& lock, const Call& call, Time& deadline, Time latest = never);
-  [[nodiscard]] bool await(Lock& lock, const Call& call, Patience& patience);
-  [[nodiscard]] bool await(Lock& lock, const Call& call);
+  [[nodiscard]] bool await(Lock& lock, const Call& call, Time& deadline, Time latest = never)
+      STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] bool await(Lock& lock, const Call& call, Patience& patience)
+      STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] bool await(Lock& lock, const Call& call) STRAKE_REQUIRES(client_mutex);
   // A stale answer took most of the session's lease, and so proves nothing.
   enum class Echo : std::uint8_t { recent, stale, missing };
   // Needs a session. Past `enough`, it does not wait for an answer that would be stale.
-  [[nodiscard]] Echo ping(Lock& lock, Time enough = never) noexcept;
+  [[nodiscard]] Echo ping(Lock& lock, Time enough = never) noexcept STRAKE_REQUIRES(client_mutex);
   // For requests that are safe to repeat in the next session. The reply is the present session's.
   [[nodiscard]] protocol::Reply insist(Lock& lock, const protocol::Request& request,
-                                       Patience& patience);
+                                       Patience& patience) STRAKE_REQUIRES(client_mutex);
   template <class Reply>
-  [[nodiscard]] Reply insist(Lock& lock, const protocol::Request& request);
+  [[nodiscard]] Reply insist(Lock& lock, const protocol::Request& request)
+      STRAKE_REQUIRES(client_mutex);
 
-  void identify();
-  [[nodiscard]] bool has_claim(protocol::Key claim) const;
+  void identify() STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] bool has_claim(protocol::Key claim) const STRAKE_REQUIRES(client_mutex);
   // Call as the program is about to get ClaimLost, or false from held().
-  void tell_of_loss(protocol::Key claim);
+  void tell_of_loss(protocol::Key claim) STRAKE_REQUIRES(client_mutex);
   // Says whether the server had to be told.
-  bool give_up(protocol::Key claim) noexcept;
+  bool give_up(protocol::Key claim) noexcept STRAKE_REQUIRES(client_mutex);
   // Learns how the unanswered commits to claimed objects ended.
-  void settle_claimed(Lock& lock);
+  void settle_claimed(Lock& lock) STRAKE_REQUIRES(client_mutex);
 
   std::unique_ptr<Link> link_;
   const Settings settings_;
   bool disowned_ = false;  // Set only where there is one thread.
-  std::mutex mutex_;       // Guards all that follows.
+  std::mutex mutex_;       // Known to annotations as `client_mutex`.
   OpenUploads uploads_{mutex_};
-  PageCache cache_;
-  Search search_{*link_, settings_.addresses, settings_.cluster};
-  Pace pace_;
-  std::optional<Current> current_;
-  Counters counters_;  // `sessions` also tells one session from the next.
-  protocol::Key last_key_ = 0;
-  HashMap<ObjectId, std::size_t> sizes_for_adding_;  // Of small objects that it has added to.
-  bool an_add_missed_ = false;  // From then on, it looks at each object before its first add.
-  ClaimedObjects claimed_;
-  std::vector<Watcher*> watchers_with_bells_;
-  std::optional<std::uint64_t> identity_;  // From its first claim on.
+  PageCache cache_ STRAKE_GUARDED_BY(client_mutex);
+  Search search_ STRAKE_GUARDED_BY(client_mutex){*link_, settings_.addresses, settings_.cluster};
+  Pace pace_ STRAKE_GUARDED_BY(client_mutex);
+  std::optional<Current> current_ STRAKE_GUARDED_BY(client_mutex);
+  // `sessions` also tells one session from the next.
+  Counters counters_ STRAKE_GUARDED_BY(client_mutex);
+  protocol::Key last_key_ STRAKE_GUARDED_BY(client_mutex) = 0;
+  // Of small objects that it has added to.
+  HashMap<ObjectId, std::size_t> sizes_for_adding_ STRAKE_GUARDED_BY(client_mutex);
+  // From then on, it looks at each object before its first add.
+  bool an_add_missed_ STRAKE_GUARDED_BY(client_mutex) = false;
+  ClaimedObjects claimed_ STRAKE_GUARDED_BY(client_mutex);
+  std::vector<Watcher*> watchers_with_bells_ STRAKE_GUARDED_BY(client_mutex);
+  // From its first claim on.
+  std::optional<std::uint64_t> identity_ STRAKE_GUARDED_BY(client_mutex);
 
-  std::optional<protocol::Witness> witness_;
-  HashSet<std::uint64_t> left_histories_;
-  bool went_back_ = false;     // The server has, to one of those. There is no session ever again.
-  protocol::Failure trouble_;  // Why there is no session.
-  bool closing_ = false;
-  bool broken_ = false;
-  bool timed_out_ = false;
-  Time next_tick_ = Time::min();
-  ForkGuard fork_guard_{mutex_, [this] { disown(); }};
+  std::optional<protocol::Witness> witness_ STRAKE_GUARDED_BY(client_mutex);
+  HashSet<std::uint64_t> left_histories_ STRAKE_GUARDED_BY(client_mutex);
+  // The server has, to one of those. There is no session ever again.
+  bool went_back_ STRAKE_GUARDED_BY(client_mutex) = false;
+  protocol::Failure trouble_ STRAKE_GUARDED_BY(client_mutex);  // Why there is no session.
+  bool closing_ STRAKE_GUARDED_BY(client_mutex) = false;
+  bool broken_ STRAKE_GUARDED_BY(client_mutex) = false;
+  bool timed_out_ STRAKE_GUARDED_BY(client_mutex) = false;
+  Time next_tick_ STRAKE_GUARDED_BY(client_mutex) = Time::min();
+  ForkGuard fork_guard_{mutex_, [this]() STRAKE_REQUIRES(client_mutex) { disown(); }};
 };
 
 // The reply, if it is a `Wanted`. Otherwise throws the failure that it is.

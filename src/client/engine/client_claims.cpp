@@ -77,7 +77,7 @@ bool Client::holds(protocol::Key claim) {
   Time enough = never;  // The first question waits its turn, as any request does.
   for (int answers = 0; has_claim(claim); enough = until) {
     if (current_->session.use_lease(now()) || answers == 2) {
-      contain([&] { plan_ticks(); });
+      contain([&]() STRAKE_REQUIRES(client_mutex) { plan_ticks(); });
       return true;
     }
     switch (ping(lock, enough)) {
@@ -94,7 +94,11 @@ bool Client::holds(protocol::Key claim) {
 
 void Client::tell_of_loss(protocol::Key claim) {
   // An interrupted caller raises something else, and so tells nobody.
-  if (!link_->interrupted()) claimed_.note_told(claim, [this](auto key) { return has_claim(key); });
+  if (!link_->interrupted())
+    claimed_.note_told(claim, [this](auto key) {
+      client_mutex.assume_held();
+      return has_claim(key);
+    });
 }
 
 void Client::release(protocol::Key claim, ClaimedObjects::Parting parting) noexcept {
@@ -114,7 +118,7 @@ bool Client::give_up(protocol::Key claim) noexcept {
 
 Client::Echo Client::ping(Lock& lock, Time enough) noexcept {
   Echo echo = Echo::missing;
-  contain([&] {
+  contain([&]() STRAKE_REQUIRES(client_mutex) {
     const Duration useful = current_->session.lease() * 5 / 8;
     const std::shared_ptr<Call> call = ask(protocol::Ping{});
     const auto stale = [&] { return std::max(call->sent, call->still_here) + useful; };
@@ -127,7 +131,9 @@ Client::Echo Client::ping(Lock& lock, Time enough) noexcept {
 }
 
 void Client::identify() {
-  if (identity_) contain([&] { std::ignore = ask(protocol::Identify{*identity_}); });
+  if (identity_)
+    contain(
+        [&]() STRAKE_REQUIRES(client_mutex) { std::ignore = ask(protocol::Identify{*identity_}); });
 }
 
 void Client::settle_claimed(Lock& lock) {

@@ -17,7 +17,7 @@ void Client::on_connected(Link::Attempt attempt) {
   const Lock lock(mutex_);
   if (!heeds(attempt)) return;
   search_.on_greeted(attempt, now());
-  contain([&] {
+  contain([&]() STRAKE_REQUIRES(client_mutex) {
     link_->send(attempt, encode(protocol::Hello{
                              protocol::version, settings_.account, settings_.secret,
                              settings_.label, current_ ? current_->session.witness() : witness_}));
@@ -43,7 +43,9 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
     const char* const fault = dynamic_cast<const Malformed*>(&error) != nullptr
                                   ? "it sent a bad message"
                                   : "this process could not take in a message";
-    contain([&] { drop({Cause::unavailable, fmt::format("{}: {}", fault, error.what())}); });
+    contain([&]() STRAKE_REQUIRES(client_mutex) {
+      drop({Cause::unavailable, fmt::format("{}: {}", fault, error.what())});
+    });
   }
   lock.unlock();
   link_->wake();
@@ -68,7 +70,9 @@ void Client::take(Link::Attempt attempt, protocol::ServerFrame frame) {
 
 void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
   if (is_session(attempt)) throw Malformed("a second welcome");
-  const auto pass_over = [&](const char* why) { end_attempt(attempt, {Cause::unavailable, why}); };
+  const auto pass_over = [&](const char* why) STRAKE_REQUIRES(client_mutex) {
+    end_attempt(attempt, {Cause::unavailable, why});
+  };
   const bool discarded = left_histories_.contains(welcome.state.history);
   if (search_.is_superseded(attempt)) {
     return pass_over("it serves a folder from before the cluster was made, or last replaced");
@@ -127,7 +131,7 @@ void Client::mind_bells() {
 
 void Client::on_closed(Link::Attempt attempt, const Failure& why) {
   const Lock lock(mutex_);
-  if (heeds(attempt)) contain([&] { end_attempt(attempt, why); });
+  if (heeds(attempt)) contain([&]() STRAKE_REQUIRES(client_mutex) { end_attempt(attempt, why); });
 }
 
 void Client::on_heard(Link::Attempt attempt, Time when) {
@@ -157,7 +161,7 @@ void Client::on_tick() {
   if (closing_) return;
   drop_if_broken();
   if (broken_) return;
-  contain([&] {
+  contain([&]() STRAKE_REQUIRES(client_mutex) {
     const Time time = now();
     if (current_ && current_->session.silent(time)) {
       drop({Cause::unavailable, "it has stopped answering"});
@@ -170,24 +174,24 @@ void Client::on_tick() {
 }
 
 void Client::plan_ticks() {
-  const Time next = current_
-                        ? std::min(current_->session.next_tick(), current_->suspicion.next_tick())
-                        : Time::min();
+  const Time next =
+      current_ ? std::min(current_->session.next_tick(), current_->failure_detector.next_tick())
+               : Time::min();
   if (std::exchange(next_tick_, next) != next) link_->rest_until(next);
 }
 
 void Client::note_sign_of_life() {
   if (!search_.has_alternatives()) return;
   const Time time = now();
-  current_->suspicion.on_heard(current_->session.awaits_answers(), time);
+  current_->failure_detector.on_heard(current_->session.awaits_answers(), time);
   search_.suspend(time);
 }
 
 void Client::search() {
   if (went_back_ || (current_ && !search_.has_alternatives())) return;
   const Time time = now();
-  if (current_ && current_->suspicion.take_ping(time)) std::ignore = ask(protocol::Ping{});
-  if (!current_ || current_->suspicion.aroused(time)) search_.advance(time);
+  if (current_ && current_->failure_detector.take_ping(time)) std::ignore = ask(protocol::Ping{});
+  if (!current_ || current_->failure_detector.aroused(time)) search_.advance(time);
   if (!current_) trouble_ = search_.trouble();
 }
 
@@ -228,7 +232,10 @@ void Client::drop(const Failure& why) {
 }
 
 void Client::drop_if_broken() noexcept {
-  if (broken_) contain([&] { drop({Cause::unavailable, "this process failed to use it"}); });
+  if (broken_)
+    contain([&]() STRAKE_REQUIRES(client_mutex) {
+      drop({Cause::unavailable, "this process failed to use it"});
+    });
 }
 
 }  // namespace strake::client

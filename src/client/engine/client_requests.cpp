@@ -42,17 +42,20 @@ void Client::send(const protocol::ClientMessage& message) {
   current_->feeds.note_sent(message);
   link_->send(search_.session(), encode(message));
   if (search_.has_alternatives() && current_->session.awaits_answers() &&
-      current_->suspicion.on_asked(now())) {
+      current_->failure_detector.on_asked(now())) {
     plan_ticks();
   }
 }
 
 void Client::tell(protocol::Request request) noexcept {
-  if (connected()) contain([&] { send(current_->session.tell(std::move(request), now())); });
+  if (connected())
+    contain([&]() STRAKE_REQUIRES(client_mutex) {
+      send(current_->session.tell(std::move(request), now()));
+    });
 }
 
 void Client::announce_end(protocol::Key key) noexcept {
-  contain([&] { current_->session.announce_end(key); });
+  contain([&]() STRAKE_REQUIRES(client_mutex) { current_->session.announce_end(key); });
 }
 
 std::shared_ptr<Call> Client::ask(protocol::Request request, Footprint* asker) {

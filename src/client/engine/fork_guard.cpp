@@ -5,6 +5,8 @@
 #include <new>
 #include <set>
 
+#include "base/mutex.hpp"
+
 namespace strake::client {
 
 class ForkGuard::All {
@@ -16,35 +18,38 @@ class ForkGuard::All {
   }
 
   void add(ForkGuard* guard) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     guards_.insert(guard);
   }
   void remove(ForkGuard* guard) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     guards_.erase(guard);
   }
 
  private:
   All() {
-    if (pthread_atfork([] { get().lock(); }, [] { get().unlock(); }, [] { get().in_child(); }) != 0)
-      throw std::bad_alloc();
+    // The first takes the mutexes, and either of the others releases them.
+    const auto before = []() STRAKE_UNCHECKED { get().lock(); };
+    const auto in_parent = []() STRAKE_UNCHECKED { get().unlock(); };
+    const auto in_child = []() STRAKE_UNCHECKED { get().in_child(); };
+    if (pthread_atfork(before, in_parent, in_child) != 0) throw std::bad_alloc();
   }
 
-  void lock() {
+  void lock() STRAKE_THREAD_SAFETY(acquire_capability(mutex_)) {
     mutex_.lock();
     for (ForkGuard* guard : guards_) guard->mutex_.lock();
   }
-  void unlock() {
+  void unlock() STRAKE_THREAD_SAFETY(release_capability(mutex_)) {
     for (ForkGuard* guard : guards_) guard->mutex_.unlock();
     mutex_.unlock();
   }
-  void in_child() {
+  void in_child() STRAKE_THREAD_SAFETY(release_capability(mutex_)) {
     for (ForkGuard* guard : guards_) guard->disown_();
     unlock();
   }
 
-  std::mutex mutex_;  // Guards `guards_`. It is taken before any of theirs.
-  std::set<ForkGuard*> guards_;
+  Mutex mutex_;  // It is taken before any of theirs.
+  std::set<ForkGuard*> guards_ STRAKE_GUARDED_BY(mutex_);
 };
 
 ForkGuard::ForkGuard(std::mutex& mutex, std::function<void()> disown)

@@ -37,9 +37,10 @@ class PageStream {
     std::shared_ptr<Call> call;
   };
 
-  void read_ahead();
-  [[nodiscard]] std::vector<protocol::PageReply> await(Participant::Lock& lock, Batch& batch);
-  void ask_for(Batch& batch);
+  void read_ahead() STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] std::vector<protocol::PageReply> await(Participant::Lock& lock, Batch& batch)
+      STRAKE_REQUIRES(client_mutex);
+  void ask_for(Batch& batch) STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] std::vector<protocol::PageRequest> take_batch();
 
   Participant& participant_;

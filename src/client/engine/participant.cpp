@@ -35,7 +35,7 @@ Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
   footprint_.begin.round_trip = client.pace_.round_trip();
   session.attach(footprint_);
   attached_ = true;
-  client.contain([&] { client.plan_ticks(); });
+  client.contain([&]() STRAKE_REQUIRES(client_mutex) { client.plan_ticks(); });
 }
 
 Participant::~Participant() {
@@ -48,7 +48,8 @@ void Participant::finish(bool server_knows) noexcept {
   if (attached_) waits_.publish(footprint_.begin.retries);
   Client::Current* now = current();
   if (!std::exchange(attached_, false) || now == nullptr) return;
-  client_.contain([&] { now->session.detach(footprint_, !server_knows); });
+  client_.contain(
+      [&]() STRAKE_REQUIRES(client_mutex) { now->session.detach(footprint_, !server_knows); });
   // Others may be waiting for its locks. A snapshot that is not shared can go later.
   if (footprint_.known && (footprint_.locking || shared_) && !server_knows) client_.tell();
 }

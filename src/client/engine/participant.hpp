@@ -48,33 +48,36 @@ class Participant {
   [[nodiscard]] protocol::Differences compare(Participant& from, protocol::Compare request);
 
   // The rest need this lock.
-  [[nodiscard]] Lock lock() { return Lock(client_.mutex_); }
+  [[nodiscard]] Lock lock()
+      STRAKE_THREAD_SAFETY(acquire_capability(client_mutex)) STRAKE_UNCHECKED {
+    return Lock(client_.mutex_);
+  }
   [[nodiscard]] Footprint& footprint() { return footprint_; }
   // The session that it belongs to, unless that has ended.
-  [[nodiscard]] Client::Current* current();
+  [[nodiscard]] Client::Current* current() STRAKE_REQUIRES(client_mutex);
   void raise_failure() const;
   // A state in which all that it has read is current. It must not have failed.
-  [[nodiscard]] ClaimedObjects::State state() const;
+  [[nodiscard]] ClaimedObjects::State state() const STRAKE_REQUIRES(client_mutex);
   // Makes the transaction known to the server, if it is not yet. It must not have failed.
-  [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request);
+  [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request) STRAKE_REQUIRES(client_mutex);
   // Waits for a reply, and says whether it came.
-  [[nodiscard]] bool answered(Lock& lock, Call& call);
+  [[nodiscard]] bool answered(Lock& lock, Call& call) STRAKE_REQUIRES(client_mutex);
   // Waits for a reply. Throws if the transaction has failed, as it does if none comes.
-  protocol::Reply& await(Lock& lock, Call& call);
+  protocol::Reply& await(Lock& lock, Call& call) STRAKE_REQUIRES(client_mutex);
   // Call after adding a read or write to the footprint. Discloses before too many pile up.
-  void note_news();
+  void note_news() STRAKE_REQUIRES(client_mutex);
   // Makes an overruled transaction a new one that holds nothing.
-  void start_afresh();
-  void finish(bool server_knows) noexcept;
+  void start_afresh() STRAKE_REQUIRES(client_mutex);
+  void finish(bool server_knows) noexcept STRAKE_REQUIRES(client_mutex);
 
-  // Needs the mutex. See Session::may_ask_ahead().
-  [[nodiscard]] bool may_ask_ahead() {
+  // See Session::may_ask_ahead().
+  [[nodiscard]] bool may_ask_ahead() STRAKE_REQUIRES(client_mutex) {
     const Client::Current* now = current();
     return now != nullptr && now->session.may_ask_ahead();
   }
 
  private:
-  void fetch_withheld(Lock& lock, Call& call);
+  void fetch_withheld(Lock& lock, Call& call) STRAKE_REQUIRES(client_mutex);
 
   Client& client_;
   const bool is_view_;

@@ -227,9 +227,10 @@ bool Reader::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
     return warm_objects(ids);
   }
   // Each page that is named costs the server something, even if it has nothing to send.
-  const auto goes_unnamed = [&, now = client_.now()](const protocol::PageObjects& some) {
-    return client_.current_->session.needs_only_an_exchange(footprint_, some, now);
-  };
+  const auto goes_unnamed =
+      [&, now = client_.now()](const protocol::PageObjects& some) STRAKE_REQUIRES(client_mutex) {
+        return client_.current_->session.needs_only_an_exchange(footprint_, some, now);
+      };
   if (std::erase_if(pages, goes_unnamed) > 0) {
     probe<"copy confirmed without being named">();
     prefetch_pages(lock, std::move(pages), page_bytes);
@@ -291,6 +292,7 @@ std::vector<ObjectId> Reader::lacking(std::span<const ObjectId> ids) {
   const Time now = client_.now();
   bool any_changed = false;
   for_each_run(ids, [&](PageId page, auto run) {
+    client_mutex.assume_held();
     any_changed |= note_want(run, /*alone=*/!any_changed);
     if (footprint_.locking) return add_lacking_of_hold(run, now, lacking);
     const Part* part = part_of(page);

@@ -33,7 +33,7 @@ class Reader {
   // Says whether any of the objects may be a stub. Their pages are likely to hold `page_bytes`.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes);
   // Locks what it names, and brings that up to date.
-  void refresh(Client::Lock& lock, const Reservation& reservation);
+  void refresh(Client::Lock& lock, const Reservation& reservation) STRAKE_REQUIRES(client_mutex);
   // Fetches the objects and what they refer to, without locks.
   void follow(std::span<const ObjectId> ids, std::uint32_t depth, std::size_t bytes);
   [[nodiscard]] Wishes& wishes() { return wishes_; }
@@ -56,10 +56,9 @@ class Reader {
   // For the writing half: the object as the transaction has locked it.
   [[nodiscard]] std::optional<Object> locked(ObjectId id) const;
   [[nodiscard]] bool has_locked(ObjectId id);
-  // Needs the mutex.
-  [[nodiscard]] std::size_t known_size(PageId page);
-  // For pages that have been streamed. Needs the mutex.
-  void keep_if_room(std::span<const protocol::PageReply> pages);
+  [[nodiscard]] std::size_t known_size(PageId page) STRAKE_REQUIRES(client_mutex);
+  // For pages that have been streamed.
+  void keep_if_room(std::span<const protocol::PageReply> pages) STRAKE_REQUIRES(client_mutex);
 
  private:
   using Lock = Client::Lock;
@@ -98,58 +97,69 @@ class Reader {
   [[nodiscard]] std::optional<Object> find_slowly(ObjectId id, bool for_update);
   [[nodiscard]] std::optional<Object> find_with_mutex(ObjectId id, bool for_update);
   // A part from which an update may read the object, which it thereby locks. Null if there is none.
-  [[nodiscard]] const Part* hold_object(ObjectId id);
+  [[nodiscard]] const Part* hold_object(ObjectId id) STRAKE_REQUIRES(client_mutex);
   // What the transaction last took of the page.
   [[nodiscard]] const Part* part_of(PageId page) const;
-  [[nodiscard]] std::optional<Page> whole_page(PageId page);
+  [[nodiscard]] std::optional<Page> whole_page(PageId page) STRAKE_REQUIRES(client_mutex);
   // Adds what the cache has of the page to what the view has seen of it, and gives that.
-  const Part* view_cached(PageId page, Time now);
+  const Part* view_cached(PageId page, Time now) STRAKE_REQUIRES(client_mutex);
   // A part that speaks for the object, from what the view has seen or else from the cache.
-  [[nodiscard]] const Part* view_part_with(ObjectId id);
+  [[nodiscard]] const Part* view_part_with(ObjectId id) STRAKE_REQUIRES(client_mutex);
   void view_glanced(PageId page);
   // Adds to what the view has seen.
   const Part& view(PageId page, Part part);
   // Says whether the hold's part is the cache's, which it makes it if it may.
-  [[nodiscard]] bool hold_cached(PageId page, Footprint::Hold& hold, Time now);
-  void note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range);
-  void note_use(PageId page, PageCache::Copy& copy, bool first);
+  [[nodiscard]] bool hold_cached(PageId page, Footprint::Hold& hold, Time now)
+      STRAKE_REQUIRES(client_mutex);
+  void note_read(PageId page, Footprint::Hold& hold, ObjectSet::Range range)
+      STRAKE_REQUIRES(client_mutex);
+  void note_use(PageId page, PageCache::Copy& copy, bool first) STRAKE_REQUIRES(client_mutex);
   // Call before the transaction takes a page that it had to fetch.
-  void note_fetched_use(const protocol::PageRequest& request, bool late);
+  void note_fetched_use(const protocol::PageRequest& request, bool late)
+      STRAKE_REQUIRES(client_mutex);
   // The program asks for these objects, as in CachePolicy::on_want().
-  bool note_want(std::span<const ObjectId> run, bool alone = true);
-  [[nodiscard]] CachePolicy& upkeep() { return client_.current_->session.upkeep(); }
+  bool note_want(std::span<const ObjectId> run, bool alone = true) STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] CachePolicy& upkeep() STRAKE_REQUIRES(client_mutex) {
+    return client_.current_->session.upkeep();
+  }
   // Call when the cache has served a read or a prefetch.
   void credit_guess();
   // Replaces a part, but keeps what the new one lacks of `kept`, and the bytes that were lent.
   void replace(PageId page, std::optional<Part>& part, Part newer, const ObjectSet& kept);
-  void warm_copies(std::span<const ObjectId> ids);
-  [[nodiscard]] std::vector<ObjectId> lacking(std::span<const ObjectId> ids);
+  void warm_copies(std::span<const ObjectId> ids) STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] std::vector<ObjectId> lacking(std::span<const ObjectId> ids)
+      STRAKE_REQUIRES(client_mutex);
   // Adds those of `run`, which are on one page, that an update could not read without a fetch.
-  void add_lacking_of_hold(std::span<const ObjectId> run, Time now, std::vector<ObjectId>& lacking);
+  void add_lacking_of_hold(std::span<const ObjectId> run, Time now, std::vector<ObjectId>& lacking)
+      STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] bool warm_objects(std::span<const ObjectId> ids);
 
   // The pages, or nothing if the transaction was overruled meanwhile.
   [[nodiscard]] std::optional<Fetched> fetch(Lock& lock, Requests wanted,
-                                             const FetchOptions& options);
+                                             const FetchOptions& options)
+      STRAKE_REQUIRES(client_mutex);
   // Asks for as many of `wanted` at once as the session has room for, and says how many. It adds
   // the calls, answered, to `calls`.
   [[nodiscard]] std::size_t fetch_round(Lock& lock, Requests wanted, const FetchOptions& options,
-                                        Calls& calls);
+                                        Calls& calls) STRAKE_REQUIRES(client_mutex);
   // The request for the first few of `rest`, which it takes.
   [[nodiscard]] protocol::Fetch take_request(Requests& rest, const FetchOptions& options) const;
   // Records an update's locks, and what came under them.
   void hold_fetched(const protocol::PageRequest& request, const Part& part, bool keep);
-  [[nodiscard]] std::uint32_t most_reach_bytes() const;
-  [[nodiscard]] std::vector<protocol::Seek> seeks() const;
+  [[nodiscard]] std::uint32_t most_reach_bytes() const STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] std::vector<protocol::Seek> seeks() const STRAKE_REQUIRES(client_mutex);
   // Keeps what came for chunks, leads or seeks, whether or not the cache has. Says how much it was.
-  std::size_t take_reached(std::span<protocol::PageReply> reached);
+  std::size_t take_reached(std::span<protocol::PageReply> reached) STRAKE_REQUIRES(client_mutex);
   // With no pages, it only makes an exchange.
-  void prefetch_pages(Lock& lock, std::vector<protocol::PageObjects> pages, std::size_t page_bytes);
-  void fetch_object(Lock& lock, ObjectId id, bool for_update);
+  void prefetch_pages(Lock& lock, std::vector<protocol::PageObjects> pages, std::size_t page_bytes)
+      STRAKE_REQUIRES(client_mutex);
+  void fetch_object(Lock& lock, ObjectId id, bool for_update) STRAKE_REQUIRES(client_mutex);
   // The rest of any outgrown part comes along.
-  void fetch_and_keep(Lock& lock, Requests wanted, FetchOptions options);
-  void fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions options);
-  [[nodiscard]] bool would_flush_cache() const;
+  void fetch_and_keep(Lock& lock, Requests wanted, FetchOptions options)
+      STRAKE_REQUIRES(client_mutex);
+  void fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions options)
+      STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] bool would_flush_cache() const STRAKE_REQUIRES(client_mutex);
 
   Client& client_;
   Participant& participant_;

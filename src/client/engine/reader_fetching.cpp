@@ -340,9 +340,11 @@ void Reader::fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions optio
   options.bulk = would_flush_cache();
   // The server sends a stub's chunks blindly. Asked for by name, they come only if they have
   // changed.
-  options.chunks = wishes_.chunks && std::ranges::none_of(wanted, [&](const auto& request) {
-                     return has_chunks_for(client_.cache_, request);
-                   });
+  options.chunks =
+      wishes_.chunks &&
+      std::ranges::none_of(wanted, [&](const auto& request) STRAKE_REQUIRES(client_mutex) {
+        return has_chunks_for(client_.cache_, request);
+      });
   options.keep = true;
   const auto unlocked = options.for_update
                             ? std::nullopt

@@ -10,9 +10,9 @@ class SerialOrders {
  public:
   explicit SerialOrders(Client& client) : client_(client) {}
 
-  void note_fetch(PageId page);
+  void note_fetch(PageId page) STRAKE_REQUIRES(client_mutex);
   // A request for a block of the extent's serials, which may be on its way already.
-  [[nodiscard]] std::shared_ptr<Call> take(ExtentIndex extent);
+  [[nodiscard]] std::shared_ptr<Call> take(ExtentIndex extent) STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] bool empty() const { return orders_.empty(); }
   // Leaves the blocks that have come, and were not collected, for later transactions.
   void bequeath(IdPool& ids) const;

@@ -106,7 +106,8 @@ void Watcher::subscribe() {
   request_.key = ++client_->last_key_;
   request_.since = feed_->through;
   subscribing_ = client_->ask(request_);
-  client_->contain([&] { client_->current_->feeds.open(request_.key, feed_); });
+  client_->contain(
+      [&]() STRAKE_REQUIRES(client_mutex) { client_->current_->feeds.open(request_.key, feed_); });
 }
 
 }  // namespace strake::client

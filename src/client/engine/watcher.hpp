@@ -24,14 +24,14 @@ class Watcher {
   // Null until then. Throws Misuse in a forked child.
   [[nodiscard]] const Bell* bell() const;
   // For the client, with its mutex, after anything that may have changed that.
-  void mind_bell();
+  void mind_bell() STRAKE_REQUIRES(client_mutex);
 
  private:
-  [[nodiscard]] bool has_work() const;
-  [[nodiscard]] News poll();
+  [[nodiscard]] bool has_work() const STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] News poll() STRAKE_REQUIRES(client_mutex);
   // Says whether the server agreed in time.
   [[nodiscard]] bool begin();
-  void subscribe();
+  void subscribe() STRAKE_REQUIRES(client_mutex);
   void unsubscribe();
 
   std::shared_ptr<Client> client_;

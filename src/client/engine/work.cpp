@@ -58,7 +58,7 @@ Work::~Work() {
   const Lock lock = participant_.lock();
   Client::Current* current = participant_.current();
   if (current != nullptr && current->ids.generation() == pool_generation_) {
-    client_.contain([&] {
+    client_.contain([&]() STRAKE_REQUIRES(client_mutex) {
       for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
       orders_.bequeath(current->ids);
     });

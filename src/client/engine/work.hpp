@@ -91,7 +91,7 @@ class Work {
   // Only the objects that it has written there.
   [[nodiscard]] Page own_page(PageId page) const { return writes_.overlay(page, {}); }
   void cover(std::span<const PageId> pages) { reader_.cover(pages); }  // As in Reader.
-  [[nodiscard]] std::size_t cache_capacity() const { return client_.cache_.capacity(); }
+  [[nodiscard]] std::size_t cache_capacity() const { return client_.settings_.cache_bytes; }
   // Of a view. Only an administrator may have the credentials.
   [[nodiscard]] protocol::Inventory inventory(bool credentials);
   // Throws Corrupt if the server has found one of these pages damaged.
@@ -190,25 +190,27 @@ class Work {
   [[nodiscard]] std::optional<Object> lend(const WriteSet::Write& write);
   void write(PageId page, WriteSet::Write write);
   // The session's ids. Throws unless the transaction may still write.
-  [[nodiscard]] IdPool& writable();
+  [[nodiscard]] IdPool& writable() STRAKE_REQUIRES(client_mutex);
   // Adds them to the session's, and gives their file.
-  FileId take_pages(Lock& lock, protocol::TakePages request);
+  FileId take_pages(Lock& lock, protocol::TakePages request) STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] OpenPage open_page(FileId file);
   [[nodiscard]] ObjectId next_in(FileId file, std::size_t size);
   [[nodiscard]] ObjectId next_near(ObjectId neighbour, std::size_t size);
   // The first id from `next()` that this transaction has not adopted.
   template <class Next>
   [[nodiscard]] ObjectId take_id(Next next);
-  // Fails the transaction if another has adopted an id that it took and used. Needs the mutex.
-  void check_taken_ids();
-  void take_serials(Lock& lock, PageId page);
+  // Fails the transaction if another has adopted an id that it took and used.
+  void check_taken_ids() STRAKE_REQUIRES(client_mutex);
+  void take_serials(Lock& lock, PageId page) STRAKE_REQUIRES(client_mutex);
   // Throws ClaimLost if the commit would overwrite another's change to an object of a lost claim.
-  void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began);
+  void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began)
+      STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] bool send_commit(Lock& lock, protocol::Commit request,
-                                 const std::shared_ptr<Call>& call) noexcept;
-  void learn_habits(const Call& commit);
-  void foresee(Lock& lock, Call& commit);
-  void send_parts(Lock& lock, std::span<const Redo> parts);
+                                 const std::shared_ptr<Call>& call) noexcept
+      STRAKE_REQUIRES(client_mutex);
+  void learn_habits(const Call& commit) STRAKE_REQUIRES(client_mutex);
+  void foresee(Lock& lock, Call& commit) STRAKE_REQUIRES(client_mutex);
+  void send_parts(Lock& lock, std::span<const Redo> parts) STRAKE_REQUIRES(client_mutex);
 
   // An object as it is with the transaction's adds.
   struct Sum {
@@ -223,9 +225,9 @@ class Work {
   [[nodiscard]] Page with_changes(PageId page, Page committed);
   // These three need the mutex. The first throws Conflict, and so does the second if an object that
   // it adds to has since been claimed.
-  void lose_add(ObjectId id);
-  void check_adds(std::span<const Redo> parts);
-  void doubt_sizes(const protocol::Failure& failure);
+  void lose_add(ObjectId id) STRAKE_REQUIRES(client_mutex);
+  void check_adds(std::span<const Redo> parts) STRAKE_REQUIRES(client_mutex);
+  void doubt_sizes(const protocol::Failure& failure) STRAKE_REQUIRES(client_mutex);
 
   Client& client_;
   Participant participant_;

@@ -92,6 +92,7 @@ void Work::check_adds(std::span<const Redo> parts) {
   for (const Redo& part : parts) {
     for (const PageRedo& redo : part.pages()) {
       for_each_adds(redo, [&](ObjectId id, Adds /*adds*/) {
+        client_mutex.assume_held();
         if (client_.claimed_.knows(id)) lose_add(id);
       });
     }

@@ -104,7 +104,7 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
 // Says whether the commit was answered. Whatever else happens here, it may have been sent.
 bool Work::send_commit(Lock& lock, protocol::Commit request,
                        const std::shared_ptr<Call>& call) noexcept {
-  client_.contain([&] {
+  client_.contain([&]() STRAKE_REQUIRES(client_mutex) {
     if (!client_.claimed_.empty()) {
       client_.claimed_.note_commit(id_, participant_.state(), call, [&](ObjectId id) {
         const WriteSet::Write* write = writes_.find(id);

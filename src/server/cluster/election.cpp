@@ -56,7 +56,7 @@ bool Election::wants_primary(Time now) const {
   return parts_.alone() || (now >= patient_until_ && !parts_.peers.leader(parts_.term, now));
 }
 
-std::optional<Election::PrimaryLease> Election::advance(const Report& self, Time now) {
+std::optional<Election::Victory> Election::advance(const Report& self, Time now) {
   if (win_) return judge_win(self, now);
   if (!confirmed_) {
     if (!may_stand(self, now)) {
@@ -91,15 +91,15 @@ bool Election::may_stand(const Report& self, Time now) const {
   return wants_primary(now) && !parts_.others(now, seconds).empty();
 }
 
-std::optional<Election::PrimaryLease> Election::judge_win(const Report& self, Time now) {
-  if (confirmed_) return PrimaryLease{win_->epoch, false, *confirmed_};
+std::optional<Election::Victory> Election::judge_win(const Report& self, Time now) {
+  if (confirmed_) return Victory{win_->epoch, false, *confirmed_};
   if (!self.trusted || now >= win_->at + parts_.settings.longest_stall) {
     parts_.host.note(fmt::format("giving up term {}", parts_.term.number));
     end();
     return std::nullopt;
   }
   const bool follows_handover = handover_ && next_term(handover_->term) == parts_.term;
-  return PrimaryLease{win_->epoch, follows_handover && handover_->leases_ended};
+  return Victory{win_->epoch, follows_handover && handover_->leases_ended};
 }
 
 }  // namespace strake::cluster

@@ -10,7 +10,7 @@ namespace strake::cluster {
 // 2. A term is won by this process's own swap, never by an earlier one's.
 class Election {
  public:
-  struct PrimaryLease {
+  struct Victory {
     std::uint64_t epoch = 0;
     // The primary of the term just before has vouched that no read lease is left.
     bool leases_ended = false;
@@ -26,7 +26,7 @@ class Election {
   // For a founder whom all have confirmed: creates the register with its first term.
   void create_register(Configuration first, Time now);
   // `self` is what this member would report. It calls this while it has a store, and does not lead.
-  [[nodiscard]] std::optional<PrimaryLease> advance(const Report& self, Time now);
+  [[nodiscard]] std::optional<Victory> advance(const Report& self, Time now);
   // Forgets a term that it has won, or has asked for.
   void end();
 
@@ -41,7 +41,7 @@ class Election {
 
   [[nodiscard]] bool may_stand(const Report& self, Time now) const;
   [[nodiscard]] bool is_successor() const;
-  [[nodiscard]] std::optional<PrimaryLease> judge_win(const Report& self, Time now);
+  [[nodiscard]] std::optional<Victory> judge_win(const Report& self, Time now);
 
   Parts& parts_;
   Time patient_until_;  // Somebody may be about to lead.

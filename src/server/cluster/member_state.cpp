@@ -253,9 +253,9 @@ void Member::State::tend_store(Time now) {
 
 void Member::State::campaign(Time now) {
   if (keeper.open() == nullptr || keeper.foreign()) return election.end();
-  const auto primary_lease = election.advance(report(now), now);
-  if (!primary_lease) return;
-  const auto groups = log().lead(primary_lease->epoch, parts.term);
+  const auto victory = election.advance(report(now), now);
+  if (!victory) return;
+  const auto groups = log().lead(victory->epoch, parts.term);
   if (!groups) return;
   check(!follower, "a new term has no earlier primary");
   parts.host.note(fmt::format("taking over in term {}", parts.term.number));
@@ -263,8 +263,8 @@ void Member::State::campaign(Time now) {
   trusted = true;
   election.end();
   keeper.want_copy(false, std::nullopt, now);
-  gate.on_answered(primary_lease->others_quiet_since);
-  gate.prepare(primary_lease->leases_ended, now);
+  gate.on_answered(victory->others_quiet_since);
+  gate.prepare(victory->leases_ended, now);
   leadership.emplace(parts, *keeper.open(), *groups, now);
 }
 

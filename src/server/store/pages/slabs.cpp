@@ -247,7 +247,7 @@ void Slabs::rank_victims() {
   // One pass over a large file serves many picks.
   const auto count = std::min(std::ssize(victims_), std::ssize(slabs_) / 1024 + 1);
   std::ranges::partial_sort(victims_, victims_.begin() + count, {},
-                            [&](Index slab) { return slabs_[slab].live; });
+                            [&](Index slab) STRAKE_REQUIRES(mutex_) { return slabs_[slab].live; });
   victims_.resize(count);
   std::ranges::reverse(victims_);
 }
@@ -309,7 +309,7 @@ std::optional<Slabs::Index> Slabs::pick_from_end() {
     boundary = slabs_.size() - std::min<std::size_t>(free_.size() - *most_kept_, slabs_per_shrink);
   }
   for (auto& rooms : open_) {
-    std::erase_if(rooms, [&](const Room& room) {
+    std::erase_if(rooms, [&](const Room& room) STRAKE_REQUIRES(mutex_) {
       if (room.first >= boundary) close(room);
       return room.first >= boundary;
     });

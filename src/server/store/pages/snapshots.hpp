@@ -61,7 +61,8 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
       STRAKE_REQUIRES(mutex_);
   // One user's states, without those that it shares with users who keep far less, unless all are
   // so.
-  [[nodiscard]] States sparing_the_modest(States states, std::span<const States> users) const;
+  [[nodiscard]] States sparing_the_modest(States states, std::span<const States> users) const
+      STRAKE_REQUIRES(mutex_);
   [[nodiscard]] bool oldest_is_expendable() const STRAKE_REQUIRES(mutex_);
   [[nodiscard]] std::optional<CommitNumber> expendable_backup() const STRAKE_REQUIRES(mutex_);
   void unpin(CommitNumber commit);

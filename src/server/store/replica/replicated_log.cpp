@@ -352,7 +352,7 @@ Admission ReplicatedLog::check_standbys(const Space::Demand& demand) {
   if (!credits_) return Admission::later;
   // What a standby has yet to take is among what has yet to be indexed here.
   const std::uint64_t for_revisions = parts_.contents.index.revisions().promised_bytes();
-  const auto fits = [&](const Credit& credit) {
+  const auto fits = [&](const Credit& credit) STRAKE_REQUIRES(mutex_) {
     return Space::fits(demand, credit.standby.room, parts_.writer.promised(),
                        admitted_growth_ - credit.growth + for_revisions);
   };
