@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/check.hpp"
+
 namespace strake::cluster {
 namespace {
 
@@ -72,6 +74,8 @@ std::optional<Election::Victory> Election::advance(const Report& self, Time now)
     }
   }
   if (!claim_) {
+    check(confirmed_ || (self.trusted && self.in_sync),
+          "only a founder or a trusted member in sync stands");
     Configuration next = parts_.configuration();
     next.term = next_term(parts_.term);
     next.primary = parts_.name();

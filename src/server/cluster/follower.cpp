@@ -1,5 +1,6 @@
 #include "cluster/follower.hpp"
 
+#include "base/check.hpp"
 #include "base/codec.hpp"
 
 namespace strake::cluster {
@@ -124,6 +125,7 @@ std::uint64_t Follower::forced() const {
 void Follower::acknowledge() {
   const std::uint64_t marked = log_.progress().marked;
   const std::uint64_t own = forced();
+  check(taken_ <= received_, "a standby acknowledges only what the current stream brought");
   parts_.host.send(primary_, Ack{parts_.term, answered_, streamed_, stream_, start_, lineage_,
                                  taken_, own, std::min(marked, own), log_.room(), refused_});
 }

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "base/check.hpp"
+
 namespace strake::cluster {
 namespace {
 
@@ -155,6 +157,7 @@ void Foundings::propose(Proposal proposal, const Report& self, Time now) {
 }
 
 void Foundings::enter(const Founding& founding, Proposal proposal, Time now) {
+  check(!parts_.has_read_register(), "a member leaves its etcd before it joins a founding");
   withdraw("another founding has begun", now);
   parts_.host.note(fmt::format("founding {} of etcd: {}, led by {}", founding.number,
                                fmt::join(proposal.invited, ", "), proposal.founder));
@@ -174,6 +177,8 @@ void Foundings::carry_on(const Report& self, Time now) {
     if (!std::exchange(voter_started_, true)) {
       std::vector<Address> seats = parts_.membership.members;
       std::erase_if(seats, [&](const Address& it) { return !contains(proposal.invited, it.name); });
+      check(parts_.saved.founding >= parts_.founding.number,
+            "a founding is on the disk before its voter starts");
       parts_.the_register.found(parts_.founding, seats);
     }
     if (parts_.voter.founding != parts_.founding) return;

@@ -32,12 +32,21 @@ void Member::State::advance(Time now) {
   }
   save_membership();
   tend_store(now);
+  check_rules();
 
   const Report self = report(now);
   const News news(self.founding, self.revision, self.term, self.role, self.wants_primary,
                   self.serving, self.proposal ? std::optional(self.proposal->step) : std::nullopt);
   if (std::exchange(announced_, news) != news) announce(self, now);
   woken = now;
+}
+
+void Member::State::check_rules() {
+  if (!leadership && !follower) return;
+  check(!leadership || !follower, "a member never both leads and follows");
+  check(keeper.open() != nullptr, "a member leads or follows only with its store open");
+  check(!follower || parts.has_read_register(), "a member follows only after reading the register");
+  check(!leadership || trusted, "a primary is trusted");
 }
 
 void Member::State::heartbeat(Time now) {

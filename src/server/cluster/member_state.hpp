@@ -74,6 +74,7 @@ struct Member::State {
       std::tuple<Founding, Revision, Term, Role, bool, bool, std::optional<Proposal::Step>>;
 
   [[nodiscard]] storage::ReplicatedLog& log() { return keeper.open()->store.replica().log(); }
+  void check_rules();
   void save_membership();
   void set_members(const std::vector<Address>& members, ListVersion version);
   void forget_register(const std::string& reason, Time now);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/check.hpp"
+
 namespace strake::cluster {
 
 bool ServiceGate::is_open(Time now) const {
@@ -11,6 +13,7 @@ bool ServiceGate::is_open(Time now) const {
 }
 
 void ServiceGate::prepare(bool leases_ended, Time now) {
+  check(role_ != Role::primary, "service stops before the next term's is prepared");
   const Settings& settings = parts_.settings;
   role_ = Role::opening;
   due_ = leases_ended ? now

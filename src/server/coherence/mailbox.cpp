@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/check.hpp"
 #include "base/probe.hpp"
 #include "model/limits.hpp"
 
@@ -112,6 +113,7 @@ protocol::ServerMessage Mailbox::next_message(std::size_t pending_replies) {
     return true;
   });
   unanswered_ -= message.answers.size() + pending_replies;
+  check(visible >= horizon_, "N5: no message speaks of an earlier state than the last");
   horizon_ = visible;
   ++sent_;
   return message;

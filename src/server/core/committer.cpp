@@ -368,6 +368,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     transactions_.abort(transaction, *failure);
     return true;
   }
+  check(transaction.phase == Phase::certifying, "a commit certifies before it enters the log");
   plan_handover(transaction, now);
   transactions_.locks().certify(transaction);
   transaction.phase = Phase::logged;
@@ -412,6 +413,7 @@ void Committer::admit_from(Queue& queue, Time now) {
 }
 
 void Committer::append(Transaction& transaction, std::size_t index) {
+  check(transaction.phase == Phase::logged, "only certified redo is appended");
   const Redo& part = transaction.parts[index];
   const bool last = index + 1 == transaction.parts.size();
   if (last) publisher_.notifier().expect(++last_commit_, transaction.session, transaction.parts);
@@ -483,6 +485,7 @@ void Committer::on_forced(Forced forced, Time now) {
     const Part part = unforced_.front();
     unforced_.pop_front();
     if (part.commit != 0) {
+      check(part.commit <= forced.state.commit(), "S1: only a forced commit is acknowledged");
       announce(*committed.emplace_back(part.transaction), part.commit, now);
     } else {
       if (part.transaction->large) large_logged_ = now;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.hpp"
 #include "base/probe.hpp"
 
 namespace strake::core {
@@ -69,6 +70,7 @@ void LargeCommitQueue::on_timer(Time now) {
   for (std::size_t turns = 0; !held_.empty() && turns < per_turn_; held_.pop_front()) {
     Transaction* next = transactions_.find(held_.front());
     if (next == nullptr || next->held_parts.empty()) continue;
+    check(!next->had_turn, "a commit that has had its turn is never held again");
     release(*next, now);
     if (!crowded) continue;
     ++turns;

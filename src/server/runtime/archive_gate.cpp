@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.hpp"
+
 namespace strake::server {
 namespace {
 
@@ -163,6 +165,7 @@ std::uint64_t ArchiveGate::announced() {
 
 void ArchiveGate::on_prepared(std::uint64_t backups) {
   const MutexLock lock(mutex_);
+  check(backups <= announced_, "the archive prepares only for backups that were announced");
   prepared_ = std::max(prepared_, backups);
   clock_.wake_all();
 }

@@ -1,5 +1,6 @@
 #include "runtime/message_pool.hpp"
 
+#include "base/check.hpp"
 #include "model/limits.hpp"
 
 namespace strake::server {
@@ -33,6 +34,7 @@ bool MessagePool::cover(Holder& holder, std::size_t kept) {
 
 void MessagePool::set_drawn(Holder& holder, std::size_t drawn) {
   const std::size_t before = std::exchange(holder.drawn_, drawn);
+  check(before <= drawn_, "the pool counts all that its holders have drawn");
   drawn_ += drawn - before;
   if ((before == 0) == (drawn == 0)) return;
   const auto account = drawing_.try_emplace({holder.peer_.role, holder.peer_.account}).first;

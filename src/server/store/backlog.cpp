@@ -1,5 +1,7 @@
 #include "store/backlog.hpp"
 
+#include "base/check.hpp"
+
 namespace strake::storage {
 
 void Backlog::add(const Entry& entry) {
@@ -26,7 +28,9 @@ std::optional<Backlog::Batch> Backlog::take(std::size_t limit) {
 
 void Backlog::hand_back(const Batch& batch, bool cleaned) {
   const MutexLock lock(mutex_);
-  batches_out_.erase(batches_out_.find(batch.first));
+  const auto out = batches_out_.find(batch.first);
+  check(out != batches_out_.end(), "a batch is handed back once");
+  batches_out_.erase(out);
   if (!cleaned) next_ = std::min(next_, batch.first);
   advance();
 }

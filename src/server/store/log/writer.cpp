@@ -82,6 +82,7 @@ Group LogWriter::seal_group(std::vector<LogRecord> records,
 }
 
 void LogWriter::force(const Group& group) {
+  check(group.begin.address == forced_, "groups are forced in order");
   check(group.end.address <= segments_.writable_end(), "log space is reserved first");
   force(forced_, group.bytes.bytes());
   chain_ = group.end.chain;

@@ -1,5 +1,6 @@
 #include "store/pages/chain.hpp"
 
+#include "base/check.hpp"
 #include "model/limits.hpp"
 
 namespace strake::storage {
@@ -107,6 +108,7 @@ std::vector<CommitNumber> Chain::to_store_before(CommitNumber commit, const Snap
 }
 
 bool Chain::append(CommitNumber commit, Change change, std::size_t growth) {
+  check(commit > newest().commit, "a page's versions ascend");
   if (base().cached) base().cached->touch();  // The cleaner will want it.
   versions_.push_back({.commit = commit, .change = std::move(change)});
   const std::uint64_t before = std::exchange(growth_, growth_ + growth + 1);
@@ -192,6 +194,7 @@ std::vector<Version> Chain::prune(PageId id, Snapshots& snapshots) {
   versions_.erase(versions_.begin(), versions_.begin() + static_cast<std::ptrdiff_t>(kept));
   if (versions_.capacity() > 2 * versions_.size() + 2) versions_.shrink_to_fit();
   base_ -= kept;
+  check(base().stored() && versions_.front().stored(), "the base and the first version are stored");
   recount();
   return dropped;
 }

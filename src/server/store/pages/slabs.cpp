@@ -172,7 +172,10 @@ std::vector<Slabs::Index> Slabs::take_dead() {
 
 void Slabs::free(const std::vector<Index>& dead) {
   const MutexLock lock(mutex_);
-  for (const Index slab : dead) slabs_[slab] = {};
+  for (const Index slab : dead) {
+    check(slabs_[slab].live == 0, "a slab is freed only after its last image");
+    slabs_[slab] = {};
+  }
   free_.insert(dead.begin(), dead.end());
   dead_slabs_ -= dead.size();
 }

@@ -214,6 +214,7 @@ Admission ReplicatedLog::unless_log_is_held(Admission admission) {
 }
 
 void ReplicatedLog::cut(LogPoint point) {
+  check(point.address >= durable_.address, "durable log is never cut");
   parts_.contents.admitted_growth -= last().growth - at(point.address).growth;
   while (last().end != point) pending_.pop_back();
   forced_ = point;
@@ -480,6 +481,8 @@ std::optional<Forced> ReplicatedLog::index() {
   std::vector<Redo> leading_parts;
   MutexLock lock(mutex_);
   while (first_.end != durable_) {
+    check(!pending_.empty() && pending_.front().group.end.address <= durable_.address,
+          "only durable groups are applied");
     auto [group, origin, after] = std::move(pending_.front());
     pending_.pop_front();
     first_ = std::move(after);
