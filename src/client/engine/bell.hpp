@@ -2,7 +2,7 @@
 
 namespace strake::client {
 
-// Shows, outside the library, whether a watch has something to do. Neither call blocks.
+// Signals to the program's event loop that a watch has something to do. Neither call blocks.
 class Bell {
  public:
   virtual ~Bell() = default;

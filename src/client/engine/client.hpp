@@ -31,9 +31,9 @@ struct Settings {
   std::optional<std::uint64_t> cluster;  // As the URL has it.
 };
 
-// One connection and one page cache, shared by threads. It reconnects by itself. Calls block for
-// at most the timeout each time they wait, but for the link's LinkProgress, and throw the public
-// errors.
+// One connection and one page cache, shared by threads. It reconnects by itself. Each wait in a
+// call lasts at most the timeout, unless the link is making progress (see LinkProgress). Calls
+// throw the public errors.
 //
 // Both ends number messages by counting them. So if one cannot be sent or taken in whole, as when
 // memory runs out, the connection is broken: nothing more passes over it, and the session ends.

@@ -8,8 +8,8 @@
 
 namespace strake::client {
 
-// Learns which guesses pay for this connection's program: fetching the rest of an object's page,
-// and fetching what the object refers to.
+// Learns which kinds of prefetching help this connection's program: fetching the rest of an
+// object's page, and fetching what the object refers to.
 class Guesses {
  public:
   // Beyond its bytes, each page in a reply costs the two ends about as much CPU as this many do.

@@ -6,10 +6,10 @@
 
 namespace strake::client {
 
-// Learns what this session's updates keep reading, without writing it, on pages that others keep
-// changing: the top of a tree, say. The server hears of a cached read too late to make a writer
-// wait for it, so an update announces these as it begins. This spares reruns, and decides no
-// answer.
+// Predicts an update's reads. It learns which objects this session's updates keep reading, without
+// writing them, on pages that others keep changing, such as the top of a tree. The server hears of
+// a cached read too late to make a writer wait for it, so an update announces these as it begins.
+// This saves reruns, and never affects results.
 class Habits {
  public:
   // An update is committing these parts.

@@ -5,9 +5,10 @@
 
 namespace strake::client {
 
-// A far client's lock keeps a near writer waiting for a round trip. So where others keep writing,
-// its update first fetches with no lock, and reads as it would from its cache. If that loses, the
-// rerun locks. This learns whether first runs mostly win, and decides no answer.
+// Chooses between locking reads and optimistic ones. A distant client's lock keeps a nearby writer
+// waiting for a round trip. So where others keep writing, an update first fetches with no lock, as
+// if from its cache. If it then loses a conflict, the rerun locks. This learns whether first runs
+// mostly win, and never affects results.
 class Optimism {
  public:
   [[nodiscard]] bool suits(const Footprint& update) const {

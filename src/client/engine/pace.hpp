@@ -6,8 +6,8 @@
 
 namespace strake::client {
 
-// How much to ask of a connection at once. Callbacks and the replies that keep the session alive
-// queue behind it, so it is what the link has lately carried in half a second.
+// Limits the bytes that one request asks for, to what the link has lately carried in half a second.
+// Callbacks, and the replies that keep the session alive, have to queue behind them.
 class Pace {
  public:
   [[nodiscard]] std::size_t bytes() const { return bytes_; }

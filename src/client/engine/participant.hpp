@@ -7,8 +7,8 @@
 
 namespace strake::client {
 
-// A transaction's part in its session: it keeps the footprint attached, sends the transaction's
-// requests and raises its failure. Used by one thread at a time.
+// Connects one transaction to its session. It registers what the transaction has read and written
+// (its footprint), sends its requests, and throws its failure. Used by one thread at a time.
 class Participant {
  public:
   using Lock = Client::Lock;

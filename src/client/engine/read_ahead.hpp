@@ -6,8 +6,8 @@
 
 namespace strake::client {
 
-// Notices a transaction that misses its way along consecutive pages, as one does that follows
-// objects in the order of their creation, or that keeps missing within the same few.
+// Detects sequential cache misses, as when a transaction follows objects in the order of their
+// creation, and repeated misses within a few pages.
 class ReadAhead {
  public:
   // The pages to fetch along with one that has missed. None at first: a run of objects often

@@ -3,8 +3,9 @@
 
 namespace strake::client {
 
-// Learns whether retained copies pay for this connection's program. They spare a transaction its
-// exchange only if all that it reads is retained, and each callback makes a writer wait.
+// Learns whether this connection gains from retaining read locks between transactions. They save a
+// transaction its round trip only if all that it reads is retained, and each callback makes a
+// writer wait.
 class RetentionAccount {
  public:
   // Every transaction earns a little, so that a client in debt tries again in the end.

@@ -5,8 +5,9 @@
 
 namespace strake::client {
 
-// The server guesses a whole level of references or none of it, so a transaction that reads all of
-// a wide level would miss on each object in turn. This notices one that has come back for a second.
+// Detects a transaction that reads many objects which one parent refers to. The server prefetches a
+// whole level of references or none of it, so on a wide level each object would be a cache miss.
+// This notices the second miss.
 class Siblings {
  public:
   // Call for each miss. Gives the other objects at the edge of what the transaction's earlier

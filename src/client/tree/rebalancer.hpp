@@ -10,8 +10,8 @@
 
 namespace strake::tree {
 
-// Does a connection's tasks on a thread of its own, so that a commit returns without them. The
-// thread exists only while there are some. It comes back to leaves that others were using.
+// Splits and merges tree nodes for one connection in the background, so that a commit need not wait
+// for that. Its thread exists only while it has tasks. It retries leaves that others were using.
 class Rebalancer {
  public:
   using StartThread = std::function<std::jthread(std::function<void()>)>;

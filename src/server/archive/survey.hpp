@@ -7,7 +7,8 @@
 
 namespace strake {
 
-// Finds whether one history's files still join up, mostly from their names, sizes and headers.
+// Checks that one history's archive files form an unbroken log, mostly from their names, sizes and
+// headers.
 class ArchiveSurvey {
  public:
   ArchiveSurvey(Directory folder, std::uint64_t history)

@@ -28,7 +28,8 @@ struct ArchiveSource {
                                                      std::optional<Accounts> accounts,
                                                      const LogExcerpt& excerpt);
 
-// Adds to one history's folder. Throws Error, after which it must be made anew.
+// Appends the database's log to the archive, in the folder of one history. Calls throw Error, after
+// which the writer must be replaced by a new one.
 class ArchiveWriter {
  public:
   // Carries on after the last whole record that is there. All that an earlier writer of this run

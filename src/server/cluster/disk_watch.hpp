@@ -5,8 +5,8 @@
 
 namespace strake::cluster {
 
-// Tells a member's sick disk from one that is only busy. A disk is slow or full only beside
-// another member's, since nothing is gained by moving between equals.
+// Tells a failing disk from one that is only busy. A disk counts as slow or full only by comparison
+// with another member's, since a failover between equals gains nothing.
 class DiskWatch {
  public:
   DiskWatch(Parts& parts, Disk& disk) : parts_(parts), disk_(disk) {}

@@ -3,8 +3,9 @@
 
 namespace strake::cluster {
 
-// When a standby takes over. The register decides who wins a term, and the rules below whether the
-// winner may lead. The rest only keeps a member that is cut off from unseating a good primary.
+// Decides when a standby becomes the primary. A term is won by a compare-and-swap of the register
+// in etcd. The rules below make that safe. The rest of the logic only keeps a member that is cut
+// off from unseating a good primary.
 //
 // 1. Only a trusted member of the in-sync set that its swap replaces stands, or else a founder.
 // 2. A term is won by this process's own swap, never by an earlier one's.

@@ -5,7 +5,7 @@
 
 namespace strake::cluster {
 
-// A standby's end of the log of one term's primary.
+// A standby's side of replication in one term: it takes the primary's log, and acknowledges it.
 //
 // 1. Groups count only in the current stream, and only in order. After a loss it draws another.
 // 2. It acknowledges only what it has forced and knows to be on this primary's log.

@@ -3,8 +3,9 @@
 
 namespace strake::cluster {
 
-// Which etcd a member has its voter in. It joins one that works. When the cluster cannot go on, the
-// members found a new one. journal/33 has the reasons, and tests/failover_model checks these rules.
+// Keeps this member's etcd node (its *voter*) in a working etcd cluster. etcd's data is disposable:
+// if it loses its quorum for good, the members start a new etcd cluster, which is a *founding*.
+// journal/33 has the reasons, and tests/failover_model checks these rules.
 //
 // 1. A member keeps its voter while the cluster can go on.
 // 2. To take part in a founding, it first does all that a restart would.

@@ -6,7 +6,8 @@
 
 namespace strake::cluster {
 
-// A member's effects. None but save() waits, and none calls the member before it returns.
+// All that a member does to the outside world. No call waits, except save(), and none calls the
+// member back before it returns.
 class Host {
  public:
   using Event = std::function<void(Time now)>;

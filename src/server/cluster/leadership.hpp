@@ -4,7 +4,8 @@
 
 namespace strake::cluster {
 
-// One term's primary: what is durable, how long its lease lasts, and who is in sync.
+// The primary's side of replication in one term. It decides what is durable, how long its lease
+// lasts, and which members are in sync.
 //
 // 1. A record is durable once every member of the in-sync set has forced it. Fewer than three must
 //    each have marked it too, since they have no third witness to the log's end.

@@ -14,7 +14,7 @@ namespace strake::cluster {
 //    highest that it knows.
 // 2. It is trusted to have all that it ever acknowledged once it has led, or has forced a primary's
 //    whole log, in this process and founding and on this copy of the store.
-// 3. It follows, leads or takes a copy, never two at once. After a reign its store is opened anew.
+// 3. It follows, leads or takes a copy, never two at once. After leading, it reopens its store.
 // 4. Its disk records the founding, and that it has met another member, before it begins to follow
 //    or feed one.
 struct Member::State {

@@ -3,7 +3,7 @@
 
 namespace strake::cluster {
 
-// Puts what a member knows into words for an operator. `reign` is null unless it leads.
+// Puts what a member knows into words for an operator. `leadership` is null unless it leads.
 [[nodiscard]] Status overview(const Parts& parts, const Report& self, const Leadership* leadership,
                               Time now);
 

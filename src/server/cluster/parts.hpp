@@ -83,8 +83,8 @@ struct Parts {
   [[nodiscard]] std::uint64_t draw_id() const { return host.random() | 1; }
 };
 
-// A compare-and-swap that may yet happen. Neither silence nor the old value says otherwise: only a
-// later revision does.
+// A compare-and-swap of the register whose outcome is unknown. A timeout, or reading the old value,
+// does not show that it failed: only a later revision settles it.
 class Swap {
  public:
   Swap(const Parts& parts, Configuration next, Time now)

@@ -5,8 +5,9 @@
 
 namespace strake::cluster {
 
-// Each drop of a standby costs a pause. So one that is dropped again soon after its return stays
-// out for a while, and for twice as long each time. A restart clears its record.
+// Keeps a flapping standby out of the in-sync set, since each removal pauses commits. One that is
+// removed again soon after its return stays out for a while, and for twice as long each time. A
+// restart clears its record.
 class Probation {
  public:
   void on_admitted(Time now) { admitted_ = now; }

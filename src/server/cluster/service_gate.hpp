@@ -5,11 +5,11 @@
 
 namespace strake::cluster {
 
-// When a member may answer clients.
+// Decides when a primary may answer clients, so that two never do at once.
 //
 // 1. Any lease of an earlier primary's rests on a heartbeat that this member answered, perhaps in
 //    an earlier process, or was this member's own. So service begins only a lease and a read lease
-//    after the latest of its last answer, its start, the end of its last reign and a founding's
+//    after the latest of its last answer, its start, the end of its last service and a founding's
 //    last confirmation.
 // 2. It goes on only within the lease, and once stopped it never resumes in that term.
 class ServiceGate {
@@ -21,7 +21,7 @@ class ServiceGate {
 
   // An earlier primary's lease may rest on something that happened at this time.
   void on_answered(Time at) { quiet_since_ = std::max(quiet_since_, at); }
-  // A reign begins, which need not wait if `leases_ended`.
+  // This member has begun to lead. It need not wait if `leases_ended`.
   void prepare(bool leases_ended, Time now);
   // `leading` says that the opening record is durable.
   void advance(bool leading, Time lease_end, Time now);

@@ -40,8 +40,9 @@ class Holder {
   bool forgotten_ STRAKE_GUARDED_BY(latch_) = false;
 };
 
-// Which sessions cache all or part of which pages. Clients cache neighbours, so the table keeps two
-// bits a page in runs of 64 pages: one entry for each run and session. Thread-safe.
+// The directory for cache coherence: which sessions cache all or part of which pages. Clients tend
+// to cache neighbouring pages, so it has one entry for each session and run of 64 pages, with two
+// bits a page. Thread-safe.
 //
 // 1. A tracked copy gets a notice of every commit to its page by another session (N3).
 // 2. No other session retains a page from contest() until the commit's notices are posted (N4).

@@ -29,8 +29,8 @@ struct MailboxLimits {
   std::size_t unseen_changes = 0;  // Past this, each page that changes stops being tracked.
 };
 
-// All that waits to be told to one client, with its views and its leases. Thread-safe. Nothing here
-// sends: whoever posts something urgent must see that the session responds.
+// One client's outgoing replies and cache notices, with its open views and its leases. Thread-safe.
+// It only queues: whoever posts something urgent must also have the session respond.
 //
 // 1. Each message speaks of one state. It carries every change and acknowledgement up to that
 //    state and none later, and all else that has been posted (N5).

@@ -19,7 +19,7 @@ struct Gathering {
   bool checks_images = false;
 };
 
-// Makes a reply that may have to wait for the disk. There may be no host services.
+// Makes a reply that may have to wait for the disk. The pointer may be null.
 using ReplyMaker = std::function<protocol::Reply(Store&, core::HostServices*)>;
 
 // A request whose reply is decided, but is yet to be made.

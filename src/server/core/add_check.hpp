@@ -11,7 +11,7 @@ namespace strake::core {
 
 // Why one of the transaction's adds would miss its object. It must have its X locks: then only
 // other adds can come between the newest forced state and its commit, and those change no object's
-// size. The store must just have vouched for its pages.
+// size. The store must just have found its pages readable.
 [[nodiscard]] std::optional<Failure> refusal_of_adds(const Transaction& transaction, Store& store);
 
 }  // namespace strake::core

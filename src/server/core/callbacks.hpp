@@ -9,7 +9,8 @@
 
 namespace strake::core {
 
-// Takes retained locks back for certifiers.
+// Callback locking. A client may *retain* a read lock on a cached page between transactions. This
+// calls those locks back before a commit to the page.
 //
 // A lock is gone from the copy table as soon as it is called back, but its page stays unsettled
 // until the holder shows that it has seen the callback, or its read lease ends. Any message is an

@@ -161,7 +161,7 @@ void CheckOuts::load(const Page& page) {
 }
 
 Ruling CheckOuts::try_to_load(PageChecks& page_checks) {
-  RedoBuilder probe;  // The store reads a page in the background to vouch for a patch of it.
+  RedoBuilder probe;  // The store reads a page in the background to check a patch of it.
   probe.patch(object_id(check_out_page, 0), 0, {});
   const Admission admission = store_.check_readable(probe.finish(), page_checks);
   if (admission != Admission::granted && admission != Admission::page_damaged) return admission;

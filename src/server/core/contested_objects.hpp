@@ -5,9 +5,9 @@
 
 namespace strake::core {
 
-// Knows the objects that several updates at a time read and then write. Were those readers to share
+// Detects hot objects, which several updates at a time read and then write. If those readers shared
 // the object, all but one would have to run again. So each is given the write lock with its read,
-// and they take turns. This steers waits, never answers.
+// as in SELECT FOR UPDATE, and they take turns. This affects only speed, never results.
 //
 // 1. An object becomes contested when updates keep losing their writes to it.
 // 2. It stays so while different sessions read it and go on to write it.

@@ -14,8 +14,10 @@ struct Traffic;
 
 [[nodiscard]] Failure server_full(bool of_files);
 
-// Locks, claims and the order of commits: events in, posts to sessions' mailboxes out. It has no
-// I/O, clock or thread of its own, and is called from one thread at a time. No page passes through.
+// The server's transaction manager: locks, claims and the order of commits. It takes messages,
+// timers and the log's progress as events, and posts its replies to the sessions' mailboxes. It has
+// no I/O, clock or thread of its own, and is called from one thread at a time. Pages are read and
+// sent elsewhere, by `serving`.
 class Core {
  public:
   struct Admitted {

@@ -8,8 +8,9 @@
 
 namespace strake::core {
 
-// Holds each reply until the log that it speaks of is forced and visible (S1). That is all that has
-// been appended, and the remaining parts of those large commits that concern it.
+// Holds a reply back until the log that it depends on is forced and visible (S1). That means all
+// that has been appended so far, and the remaining parts of any large commit that affects the
+// reply.
 class DeferredReplies {
  public:
   using Concerns = std::function<bool(const Transaction&)>;

@@ -6,7 +6,8 @@
 
 namespace strake::core {
 
-// Signs statements of how far the history has come, and judges those that clients bring back.
+// Detects a server that was started from an old copy of its data. It signs statements of the newest
+// commit, which clients bring back when they reconnect, and checks them against its own history.
 // The signature keeps a client from stopping the server with a lie. A statement names only a commit
 // and the epoch that made it, so one from an old copy that only served reads is true here too.
 class HistorySigner {

@@ -37,7 +37,8 @@ struct HostReport {
   std::string metrics_address;
 };
 
-// What only the host knows. It is never asked under the core's latch.
+// What the core needs from the process around it: health figures, credentials, the time of day, and
+// a place to report problems. It is never called under the core's latch.
 class HostServices {
  public:
   virtual ~HostServices() = default;

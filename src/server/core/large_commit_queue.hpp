@@ -5,9 +5,10 @@
 
 namespace strake::core {
 
-// Has large commits arrive in turns, once those on their way fill their room in memory. A turn goes
-// to one, or to as many of the largest size as would fill that room again. It holds the replies to
-// their parts, of which a client sends only a few ahead.
+// Limits the memory of large commits that are still arriving. Once they fill their allowance, they
+// take turns to send. A turn goes to one commit, or to as many of the largest size as the allowance
+// holds. The others are paused by withholding the replies to their parts, since a client sends only
+// a few parts ahead.
 //
 // 1. A commit that has had its turn is never held again.
 // 2. The next turn comes when that commit has ended, and the cleaner has made room for another.

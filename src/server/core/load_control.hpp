@@ -6,9 +6,9 @@
 
 namespace strake::core {
 
-// Keeps a backlog of updates out of the lock table. Were they all to start, each write of an object
-// that most of them read would wait for them all, and have most of them run again. That work would
-// keep the backlog up for good. This steers waits, never answers.
+// Admission control, against lock thrashing. If every queued update started at once, each write to
+// an object that most of them read would wait for them all, and make most of them run again. Those
+// reruns would keep the server overloaded. This affects only speed, never results.
 //
 // 1. A page is jammed when a crowd of updates that hold or await it are all stalled.
 // 2. An update that holds nothing, and asks for a jammed page, waits in one line. The page counts

@@ -48,7 +48,9 @@ struct Blocker {
   std::optional<Time> held_since;  // Nothing if it is only ahead in the queue.
 };
 
-// Who holds and who awaits each granule.
+// The lock manager: which transactions hold, and which wait for, each lockable unit (a *granule*).
+// Locking is two-version (core/lock.hpp): readers go on beside a writer until it *certifies*, which
+// makes its write locks exclusive so that it can commit.
 //
 // 1. No two holds on a granule conflict.
 // 2. A locker waits either for one lock, or to certify all that it writes.

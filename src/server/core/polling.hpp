@@ -5,8 +5,8 @@
 
 namespace strake::core {
 
-// Wakes transactions that must ask again by themselves. They take turns, a few in each interval, so
-// a crowd of them costs the core no more than those few do.
+// Retries transactions that wait for something which sends no event. It wakes only a few in each
+// interval, in turn, so the cost to the core does not grow with their number.
 class Polling {
  public:
   Polling(Transactions& transactions, Duration interval)

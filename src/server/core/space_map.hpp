@@ -8,8 +8,8 @@
 
 namespace strake::core {
 
-// Deals out page numbers and serials. Whoever takes some must force the extent that changed
-// before telling the client, so that no id is handed out again after a restart.
+// Allocates page numbers, and serial numbers within pages. The caller must force the changed extent
+// before telling the client, so that no id is allocated again after a restart.
 class SpaceMap {
  public:
   explicit SpaceMap(std::vector<Extent> extents);

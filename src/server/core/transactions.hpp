@@ -18,8 +18,9 @@ namespace strake::core {
           "this connection's transactions hold too many locks; use smaller ones, or a view"};
 }
 
-// The update transactions: takes their locks down the hierarchy, and ends every wait, by breaking
-// a deadlock or by overruling a holder whose patience is spent.
+// The open update transactions. It acquires their locks from the top of the hierarchy down, and
+// sees that every wait ends: it breaks deadlocks, and aborts (*overrules*) a holder that has kept
+// another waiting for longer than it may (its *patience*).
 //
 // Any call that takes a transaction and returns false may have aborted, and so destroyed, it.
 class Transactions {

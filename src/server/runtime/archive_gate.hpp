@@ -7,9 +7,9 @@
 
 namespace strake::server {
 
-// Where the archiver meets the rest of the server. It keeps one rule: at every moment either the
-// archive has every commit and every change to the accounts that was let through, or a problem is
-// reported. Thread-safe.
+// Makes commits wait for the archiver, for a limited time. It keeps one rule: at every moment
+// either the archive has every commit and every change to the accounts that was let through, or a
+// problem is reported. Thread-safe.
 class ArchiveGate final : public storage::LogTail::Listener {
  public:
   // How its callers tell the time and wait, so that a simulator can run them.

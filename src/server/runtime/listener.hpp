@@ -14,10 +14,10 @@ namespace strake::server {
 [[nodiscard]] net::asio::ip::tcp::acceptor listen_on(net::asio::io_context& context,
                                                      const net::Address& address, const char* flag);
 
-// Accepts connections, shakes hands and checks accounts, all on a thread that serves no admitted
-// client: whatever pending clients do, they slow only each other. Commands that change accounts
-// stay among them, and so need no seat. So do clients that wait for a primary, since only a server
-// that serves knows the accounts.
+// Accepts connections, does their TLS handshakes and authenticates them. Its thread serves no
+// admitted client, so pending clients can slow only each other. Commands that change accounts stay
+// pending, and so do not count against the limit on sessions (the *seats*). So do clients that wait
+// for a primary, since only a server that serves knows the accounts.
 class Listener {
  public:
   // Keeps at most `capacity` connections open, admitted ones included. With `helpers`, that many

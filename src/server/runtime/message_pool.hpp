@@ -7,9 +7,9 @@
 
 namespace strake::server {
 
-// Bounds the messages that connections keep in all. Each has a share of its own, and draws on the
-// pool only for what it keeps beyond that. When the pool runs out, core::who_gives_way() chooses
-// who must go. Thread-safe.
+// Limits the memory that all connections use for messages. Each has an allowance of its own, and
+// draws on the pool only beyond that. When the pool runs out, core::who_gives_way() chooses which
+// connections are closed. Thread-safe.
 class MessagePool {
  public:
   // One connection's part, for one thread at a time.

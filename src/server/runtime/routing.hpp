@@ -7,8 +7,8 @@ namespace strake::server {
 class AccountService;
 class ServiceHost;
 
-// What the listener is to do with a client that has said hello. On a single server that never
-// changes. Thread-safe.
+// Where the listener sends a client that has said hello: to the service, or away to another member.
+// On a single server it never changes. Thread-safe.
 class Routing {
  public:
   struct State {

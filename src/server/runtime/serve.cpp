@@ -40,8 +40,8 @@ std::size_t raise_file_limit() {
 std::size_t connections_within(std::size_t file_limit) {
   // What the store, the archive and the monitor may open at once as they work.
   constexpr std::size_t working_files = 64;
-  constexpr std::size_t fewest_connections =
-      32;  // The listener keeps half of these for pending clients.
+  // The listener keeps half of these for pending clients.
+  constexpr std::size_t fewest_connections = 32;
   const auto open_files = Directory::find("/proc/self/fd");
   const std::size_t own = (open_files ? open_files->list().size() : working_files) + working_files;
   if (file_limit < own + fewest_connections) {

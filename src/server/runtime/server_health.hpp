@@ -11,7 +11,8 @@
 
 namespace strake::server {
 
-// What the server's own threads have to tell an operator. Thread-safe.
+// Collects problems and timings from the server's threads, for the status and the health check.
+// Thread-safe.
 class ServerHealth final : public core::HostServices {
  public:
   // A member of a cluster adds to each report what it knows of the others.

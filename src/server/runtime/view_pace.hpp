@@ -9,9 +9,9 @@
 
 namespace strake::server {
 
-// Has the reads of scans and long views give way, while the cleaner is behind or after they have
-// held up other reads. They then take turns, and after each the disk is left alone for three times
-// as long. A hiccup is no reason, nor a disk that is as slow without them. Thread-safe.
+// Throttles the disk reads of scans and long views, while the cleaner is behind or after they have
+// delayed other reads. They then go one at a time, each followed by a pause three times as long.
+// One brief stall does not start this, nor does a disk that is as slow without them. Thread-safe.
 class ViewPace {
  public:
   explicit ViewPace(std::function<bool()> cleaner_behind) : behind_(std::move(cleaner_behind)) {}

@@ -67,9 +67,9 @@ class Task : public std::enable_shared_from_this<Task> {
   int descriptor_ = -1;
 };
 
-// The threads that serve the clients. Each task has a home with one, in whose cache it stays, and a
-// second takes it when the first is busy. So a worker that is held up delays few tasks but the one
-// that it is running.
+// The threads that serve the clients. Each task has a home worker, for the sake of the CPU's cache,
+// and a second that takes it when the first is busy. So a worker that stalls delays few tasks
+// besides the one that it is running.
 //
 // 1. Tasks with news go in the order that it came.
 // 2. Tasks that continue later take turns, and go when there is no news, or for a fifth of the time

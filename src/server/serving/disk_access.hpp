@@ -13,10 +13,11 @@ struct ImageRoom {
   std::atomic<std::size_t> taken = 0;
 };
 
-// Has health tell of a read that failed or met damage. There may be no host services.
+// Reports a read that failed or met damage, unless `host_services` is null.
 void report_failed_read(core::HostServices* host_services, const Error& error);
 
-// One reply's waits for the disk. Each takes its own turn, and counts in health.
+// The disk reads for one reply. Each waits for its turn, and its result is reported to the server's
+// health.
 class DiskAccess {
  public:
   DiskAccess(Host& host, core::HostServices* host_services, ImageRoom& room, const Job::Turn& turn)

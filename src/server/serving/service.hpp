@@ -77,6 +77,9 @@ class Host {
   [[nodiscard]] virtual bool keeps_core_busy() { return false; }
 };
 
+// The server without its sockets and threads: it passes clients' messages to the core, reads the
+// pages that they ask for, and sends the replies. The runtime and the simulator both host it.
+//
 // Thread-safe. One session's on_message() calls come one at a time, in order. respond() may come
 // from any thread at any time, even after on_close(). The first on_timer() is due at once.
 class Service {

@@ -15,7 +15,8 @@ struct ReplayPoint {
   LogPoint resume;
 };
 
-// The forced changes that the cleaner has yet to pass, oldest first. No I/O. Thread-safe.
+// The cleaner's work queue: changes that are in the log but not yet folded into page images, oldest
+// first. Its front is where recovery would have to begin. No I/O. Thread-safe.
 class Backlog {
  public:
   struct Change {

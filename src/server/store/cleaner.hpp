@@ -4,8 +4,8 @@
 
 namespace strake::storage {
 
-// The jobs that write page images, each in bounded steps. Several threads may fold at once; one
-// at a time may do each of the other jobs.
+// The background writer of page images. It folds redo into new images and compacts the page file,
+// in bounded steps. Several threads may fold at once; one at a time may do each of the other jobs.
 class Cleaner {
  public:
   Cleaner(Contents& contents, const StoreOptions& options);

@@ -8,8 +8,9 @@
 
 namespace strake::storage {
 
-// What the forced log amounts to. Groups are applied the same way during recovery and after it,
-// by one thread at a time; the parts are thread-safe.
+// The in-memory state that results from applying the log: the page index, snapshots, the ledger and
+// the backlog. Recovery and normal running apply groups in the same way, one thread at a time. The
+// parts are thread-safe.
 class Contents {
  public:
   // Empty until the checkpoint is loaded into it.

@@ -4,8 +4,9 @@
 
 namespace strake {
 
-// Spaces the log's forces on a disk that rations its operations, as cloud volumes do. Forcing flat
-// out spends the ration in a burst, and every commit then waits for the next. No I/O or clock.
+// Spaces out the log's forces on a disk with a limit on operations a second, such as a cloud
+// volume. Forcing at full speed would use up the allowance in a burst, and every commit would then
+// stall until it is renewed. No I/O or clock.
 //
 // 1. The gap grows while forces keep stalling. An evenly slow disk never stalls, and gets none.
 // 2. It stays near the rate that the disk has lately granted, since a disk that stalls for reasons

@@ -8,9 +8,10 @@
 
 namespace strake {
 
-// Holds the log's next group open for the writer that a lock is about to be handed to. Its grant
-// leaves just as that group would begin, so on a busy log it would always miss it, and each turn at
-// a contested object would take two groups. One queue at a time is served so. Thread-safe.
+// Delays the log's next group commit for a writer that is about to be handed a lock. The lock is
+// granted just as that group would begin. So without the delay the writer would always miss it on a
+// busy log, and each commit to a contested object would take two forces. Only one object's queue of
+// writers gets this at a time. Thread-safe.
 class Handover {
  public:
   // A writer `round_trip` away gets its turn once `commit` is durable.

@@ -14,8 +14,8 @@ class LeftBehind : public Error {
   using Error::Error;
 };
 
-// Lets one follower read the log, and keeps for it what it has yet to make safe. One that keeps up
-// can have each group from memory, while the log's disk is still forcing it.
+// Lets one follower, the archiver, read the log, and keeps the log that it has not yet stored. A
+// follower that keeps up gets each group from memory, while the log's disk is still forcing it.
 //
 // The log is kept by holding the checkpoint's replay point back, so it is kept across restarts too.
 // A follower is left behind rather than allowed to stop commits: once it holds more than its limit,

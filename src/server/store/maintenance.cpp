@@ -231,7 +231,7 @@ Progress Maintenance::reserve_state() {
   return moved || checkpoints_.room() > before ? Progress::some : Progress::none;
 }
 
-// For when the journal cannot have all the room that it wants, or is in log folder. Says whether it
+// For when the journal cannot have all the room that it wants, or is relocated. Says whether it
 // gained.
 bool Maintenance::find_room_for_state() {
   const std::uint64_t ample = space_.ample_state_room();

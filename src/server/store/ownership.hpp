@@ -47,7 +47,8 @@ void require_adoptable(Disk& disk);
 // `witnessed` instead, if that is further.
 void advance_marks(Disk& disk, std::uint64_t log_end, std::uint64_t witnessed = 0);
 
-// The mark of `state`, which follows the log while a server runs. For one thread at a time.
+// Records the log's end in the name of the mark in `state` (see above), while a server runs. For
+// one thread at a time.
 class EndMark {
  public:
   // advance_marks() has come first.

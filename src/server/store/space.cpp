@@ -269,7 +269,7 @@ void Space::survey(std::uint64_t expendable, const std::function<bool()>& alone)
   const std::uint64_t whole =
       round_down(excess(log_.forced(), segments_.begin()), segments_.size());
   left_by_log_ = log_apart_ ? 0 : segments_.spare_bytes() + whole;
-  // A backup's versions reach the packed versions only as the backlog is folded, and leave them
+  // A backup's versions are packed only as the backlog is folded, and leave them
   // some time after it has ended.
   const std::uint64_t packed_bytes = contents_.index.packed().old_disk;
   const std::uint64_t left =
@@ -301,7 +301,7 @@ void Space::note_log_lacks_room() {
 }
 
 bool Space::log_in_the_way() const {
-  // The journal and its spare may lie on the log's disk, or relocate there.
+  // The journal and its spare may lie on the log's disk, or be relocated there.
   const bool journal_lacks = state_full && !log_can_grow_by(2 * ample_state_room(), 0);
   return scarce && (!log_apart_ || log_lacked_.largest() > 0 || journal_lacks);
 }

@@ -126,7 +126,13 @@ struct StoreStatus {
 // Told how far a long job has come, in any unit.
 using OnProgress = std::function<void(std::uint64_t done, std::uint64_t total)>;
 
-// The durable database: a page is its base image plus the committed redo since.
+// The storage engine: a write-ahead log of redo records, a file of page images, and checkpoints. A
+// page's contents are its stored image (its *base*) plus the redo committed since.
+//
+// A commit is *admitted* (room is reserved for it), *appended* to the log, *forced* (synced) in a
+// group with others, and then *indexed*, which makes it readable. Later the cleaner *folds* its
+// redo into new page images, and a checkpoint frees its log. There is no undo, since uncommitted
+// changes never reach the pages.
 //
 // The store has no thread and holds no mutex across a disk operation. Its owner may use a thread
 // each for appending, force() and index(), and any number for maintain() and for reading.

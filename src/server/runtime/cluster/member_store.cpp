@@ -32,7 +32,7 @@ struct MemberStore::Archiving {
       } catch (const Error& proof) {
         primary_lease->on_lost_commit(proof.what());
       }
-    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the reign is over.
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): it no longer leads.
     }
   }
 

@@ -8,8 +8,8 @@
 
 namespace strake::storage {
 
-// Group flush. Records wait in a queue, and all that arrive during one force share the next.
-// Only one group is in flight at a time, so only the last can be torn.
+// Writes the log, with group commit: records wait in a queue, and all that arrive during one force
+// share the next. Only one group is being written at a time, so a crash can tear only the last.
 class LogWriter {
  public:
   // Continues the log at `end`.

@@ -16,7 +16,7 @@ class PackedVersions {
   void put(PageId id, const Version& version);
   // Moves the page's versions back into its chain. Returns the disk that they occupy.
   std::uint64_t take(PageId id, Chain& chain);
-  // Frees the packed versions of the page's extent that are empty.
+  // Frees the blocks of the page's extent that are empty.
   void tidy(PageId id);
 
   [[nodiscard]] std::uint64_t memory_bytes() const { return blocks_.size() * sizeof(Block); }

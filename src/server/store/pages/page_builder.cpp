@@ -79,7 +79,7 @@ std::optional<Page> PageBuilder::try_read(PageId id, const Snapshot& state, bool
 
 Recipe PageBuilder::recipe_in(const Snapshot& state, PageId id, Use use) {
   auto recipe = index_.recipe(id, state.commit(), use);
-  // Versions go only after their snapshot has expired, so this vouches for the recipe.
+  // Versions go only after their snapshot has expired, so this proves the recipe valid.
   if (state.expired()) report_expiry();
   check(recipe.has_value(), "a live snapshot's versions are kept");
   return std::move(*recipe);

@@ -5,8 +5,9 @@
 
 namespace strake::storage {
 
-// Turns recipes into images, reading the disk where it must. An image that cannot be read is noted
-// as damage, and a remnant stands in for it. Thread-safe.
+// Builds a version of a page from its recipe: an earlier image, which it may have to read from the
+// disk, and the redo since. An image that cannot be read is recorded as damage, and is replaced by
+// a remnant (model/remnant.hpp). Thread-safe.
 class PageBuilder {
  public:
   using FileOf = std::function<std::optional<FileId>(PageId)>;

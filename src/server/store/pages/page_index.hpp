@@ -123,7 +123,7 @@ class PageIndex {
   [[nodiscard]] Location restored_location(PageId id) const { return table_.location(id); }
 
   [[nodiscard]] SpaceUse space_use() const { return {old_memory_, old_disk_}; }
-  // The part of it that is on the packed versions.
+  // The part of it that is in PackedVersions.
   [[nodiscard]] SpaceUse packed() const { return {packed_memory_, packed_disk_}; }
   [[nodiscard]] std::uint64_t table_bytes() const { return table_.memory_bytes(); }
   [[nodiscard]] std::uint64_t table_extents() const { return table_.extents(); }

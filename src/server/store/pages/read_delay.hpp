@@ -7,8 +7,8 @@
 
 namespace strake::storage {
 
-// How long a read has lately waited for the disk: a mean over about the last thousand, so that a
-// quick disk is soon forgiven a hiccup. No I/O or clock. Thread-safe.
+// The recent latency of reads: a moving average over about the last thousand, so that one stall of
+// a fast disk is soon forgotten. No I/O or clock. Thread-safe.
 class ReadDelay {
  public:
   // For one call of File::read().

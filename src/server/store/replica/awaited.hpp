@@ -8,7 +8,8 @@
 
 namespace strake::storage {
 
-// What readers have found damaged, while they wait for another member's copy. Thread-safe.
+// The damaged pages or blocks for which readers are waiting, until another member sends a good
+// copy. Thread-safe.
 template <class Key, class Copy>
 class Awaited {
  public:

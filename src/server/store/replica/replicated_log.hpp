@@ -45,8 +45,9 @@ struct StandbyRoom {
 
 namespace strake::storage {
 
-// The groups of a member's log on their way from appended to visible. It begins as a standby's,
-// and may come to lead, once.
+// The end of a cluster member's log: the groups that are appended but not yet readable. A group is
+// *forced* once it is on this disk, and *durable* once enough members have it. The log begins by
+// following a primary, and can be promoted once. To follow again, the store is reopened.
 //
 // 1. Only durable groups are applied, so the pages, checkpoints and root never need undoing.
 // 2. Only groups that are not durable are cut, and the mark of `state` is lowered first.

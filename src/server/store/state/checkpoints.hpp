@@ -51,7 +51,7 @@ class Checkpoints {
   // Gives the journal alone room for this much more than it holds, if the disk has that.
   void reserve_for_changes(std::uint64_t bytes);
 
-  // Has both files relocate, or lie in `state`, with at least `bytes` each from `make`. Says
+  // Moves both files to `log` or to `state`, with at least `bytes` each from `make`. Says
   // whether it gained anything.
   bool move(bool relocate, std::uint64_t bytes, const RoomMaker& make, const LogWriter& log);
   // Moves at least `least` bytes of receipts out of the journal, into a relocated file of up to

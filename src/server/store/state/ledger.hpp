@@ -25,8 +25,9 @@ struct SessionRecord {
   SessionVerdicts verdicts;
 };
 
-// All that is forced besides pages: epochs, extents, verdicts and accounts. Adding any of the first
-// three twice is harmless, so a checkpoint may run ahead of its replay point. Thread-safe.
+// The durable state other than pages: the server's runs (epochs), allocated extents, which
+// transactions have committed (verdicts), and accounts. Adding any of the first three twice is
+// harmless, so a checkpoint may be ahead of its replay point. Thread-safe.
 class Ledger {
  public:
   Ledger(Disk& disk, std::uint64_t salt);

@@ -4,11 +4,11 @@
 #include "store/disk.hpp"
 
 // Erasing frees nothing in `state`, and needs checkpoints. So while that folder cannot get room,
-// its journal, spare and new receipts relocate in the log's, where the log can hand them its own
-// files.
+// its journal, spare and new receipts are relocated to the log's, where the log can hand them its
+// own files. Their names then begin with `lodged-`.
 namespace strake::storage {
 
-// The name of a file of `state` while it is in log folder.
+// The name of a file of `state` while it is relocated.
 [[nodiscard]] std::string relocated_name(const std::string& name);
 // Its name in `state`, given either.
 [[nodiscard]] std::string home_name(const std::string& name);
