@@ -83,7 +83,6 @@ class Buffer {
 
   // Refers to bytes that outlive it and all its copies, which then cost no atomic operations.
   [[nodiscard]] static Buffer borrow(Bytes bytes) { return {std::shared_ptr<void>(), bytes}; }
-  [[nodiscard]] bool has_owner() const { return data_.use_count() > 0; }
 
   [[nodiscard]] const std::byte* data() const { return data_.get(); }
   [[nodiscard]] std::size_t size() const { return size_; }

@@ -91,11 +91,6 @@ class Page {
   // Starts bringing the slots into the processor's cache.
   void warm_slots() const { warm({image_.data(), std::min(slot_offset(count_), size())}); }
 
-  // Likewise, for one serial.
-  void warm_for(Serial wanted) const {
-    guess(wanted) == 0 || dense_index(wanted) < count_ ? warm_slots() : warm_around(guess(wanted));
-  }
-
   [[nodiscard]] std::vector<Object> objects() const;
   // Only the objects in `serials`.
   [[nodiscard]] Page select(const ObjectSet& serials) const;
