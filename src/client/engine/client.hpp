@@ -150,7 +150,7 @@ class Client final : private Link::Listener {
   void drop_if_broken() noexcept STRAKE_REQUIRES(client_mutex);
   // Runs `f`. If that throws, the connection is broken.
   template <class F>
-  void contain(F f) noexcept {
+  void contain(F f) noexcept STRAKE_REQUIRES(client_mutex) {
     try {
       f();
     } catch (const std::exception&) {
