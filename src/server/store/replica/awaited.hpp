@@ -22,7 +22,7 @@ class Awaited {
   }
 
   [[nodiscard]] bool has_listener() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return on_wanted_ != nullptr;
   }
 
