@@ -48,7 +48,7 @@ set(CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA ${here}/conffiles ${here}/postins
     ${here}/postrm)
 
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_NAME ${runtime})
-set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The C++ client library, which programs need in order to run.")
+set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The client library for C and C++, which programs need in order to run.")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION libs)
 # Naming scripts that do not exist keeps CPack from adding its own, which call ldconfig. That is the
 # trigger's job.
@@ -60,7 +60,7 @@ set(CPACK_DEBIAN_RUNTIME_PACKAGE_REPLACES "libstrake-dev (<= 0.1.1)")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_BREAKS "libstrake-dev (<< ${PROJECT_VERSION})")
 
 set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME libstrake-dev)
-set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The headers and build files of the C++ client library.")
+set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The headers and build files of the client library.")
 set(CPACK_DEBIAN_CLIENT_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS "${runtime} (= ${PROJECT_VERSION})")
 
