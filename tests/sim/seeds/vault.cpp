@@ -26,6 +26,11 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
   }
 
   void start() override {
+    // Nobody took the backup of commit 0, so an archive that has never had a file owes it nothing.
+    if (process_.store().epochs().back().after > 0 && !vault_.has_files()) {
+      vault_.scheduler_.trace("the archive begins late");
+      vault_.has_gap_ = true;
+    }
     process_.thread([this] {
       archiver_.run();
       if (is_newest()) alarm_.rethrow_if_sounded();
@@ -172,6 +177,12 @@ Vault::~Vault() {
   }
   options_.follower = nullptr;
   options_.store.kept_log_bytes = 0;
+}
+
+bool Vault::has_files() const {
+  std::error_code missing;
+  return std::ranges::any_of(std::filesystem::recursive_directory_iterator(setup_.archive, missing),
+                             [](const auto& entry) { return entry.path().extension() == ".log"; });
 }
 
 void Vault::maybe_stall() {

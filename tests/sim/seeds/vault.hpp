@@ -34,6 +34,7 @@ class Vault {
   };
 
   Vault(Scheduler& scheduler, ServerOptions& options, Complain complain);
+  [[nodiscard]] bool has_files() const;
   void maybe_stall();
   [[nodiscard]] bool on_members_operation(const SimDisk::Operation& operation);
   [[nodiscard]] static Copy copy_of(Store& store);
