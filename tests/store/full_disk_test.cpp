@@ -124,6 +124,21 @@ TEST_P(StoreSmallDisk, E38RestartsNeverRunOutOfRoom) {
   rig.restart();
 }
 
+TEST(StoreFullDisk, ARefusalJustAfterRoomReturnsDoesNotLeaveItFull) {
+  Rig rig(1);
+  fill(rig, 50);
+  rig.disk.set_capacity(rig.disk.used_bytes("state"), "state");
+  const std::size_t count = fill(rig, 20'000);
+  ASSERT_LT(count, 20'000);
+  rig.idle();
+  ASSERT_EQ(rig.try_append(creation(count)), Admission::disk_full);
+  EXPECT_TRUE(rig.store->status().disk_full);
+  rig.disk.set_capacity(1 << 30, "state");
+  ASSERT_EQ(rig.try_append(creation(count)), Admission::disk_full);
+  rig.idle();
+  EXPECT_FALSE(rig.store->status().disk_full);
+}
+
 INSTANTIATE_TEST_SUITE_P(Store, StoreSmallDisk, testing::Values("", "log", "pages", "state"),
                          [](const auto& folder) {
                            return folder.param.empty() ? "all" : folder.param;

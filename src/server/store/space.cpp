@@ -42,6 +42,9 @@ Admission Space::check(const Demand& demand) {
   if (disk_.overwrites_lack_room()) return Admission::disk_full;
   const std::uint64_t survey = exact_survey_;
   const bool grows = demand.pages > 0;
+  // full() reports these for as long as they last. They can outlast the lack of room, and all that
+  // has since been freed must not then be noted as too little.
+  const bool flagged = stuck || (state_full && state_short());
   if (const auto futile = check_with_log_gone(demand)) {
     futile_.note(1);
     if (*futile == Admission::later || survey == 0 || survey != exact_survey_)
@@ -70,7 +73,7 @@ Admission Space::check(const Demand& demand) {
     return Admission::later;
   }
   if (admission == Admission::disk_full) {
-    note_refusal();
+    if (!flagged) note_refusal();
   } else if (admission == Admission::granted && grows && room_wanted_ != 0) {
     room_wanted_ = 0;
   }
