@@ -119,9 +119,11 @@ TEST_F(ClusterRevisions, FullStandbysRefuseWhatARevisionWouldKeepButNotItsDrop) 
   drop(c);
   b.disk().set_capacity(b.disk().used_bytes());
   const auto keep_more = [&] {
-    for (char letter = 'd'; letter <= 'z'; ++letter) {
-      rewrite(letter);
-      user.db.create_revision({&letter, 1});
+    for (std::size_t round = 0; round < 5; ++round) {
+      user.db.update([&](Transaction& txn) {  // It adds no bytes, and changes every page.
+        for (std::size_t i = round; i < parts.size(); i += 5) txn.erase(parts[i]);
+      });
+      user.db.create_revision(std::to_string(round));
     }
   };
   EXPECT_THROW(keep_more(), StorageFull);
@@ -129,7 +131,7 @@ TEST_F(ClusterRevisions, FullStandbysRefuseWhatARevisionWouldKeepButNotItsDrop) 
   EXPECT_EQ(b.store()->status().backlog_bytes, 0) << "it took more than it could fold";
   for (const RevisionInfo& info : user.db.revisions()) user.db.drop_revision(info.revision);
   pass(10s);
-  rewrite('!');
+  user.write({p}, all('!'));
   EXPECT_EQ(in_sync(), (Names{"a", "b"}));
 }
 
