@@ -44,6 +44,8 @@ The cluster needed no code for revisions, and 510 of its seeds passed with them 
 
 ## Left
 
+[Entry 88](88-room-and-damage-for-revisions.md) deals with the room and the damage.
+
 - Room for the images that a commit leaves behind is reserved when it is admitted. One that is admitted between a revision's entering the log and its indexing is counted only when it is indexed.
 - A standby counts that room only as it indexes a group, so its disk may fill with more admitted than it can fold.
 - Kept images are not cached. Their damage shows only to a reader, `strake verify` and backups.

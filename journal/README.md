@@ -62,6 +62,7 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 64 [Check-outs as commits](64-check-outs-as-commits.md)
 - 80 [Revisions on today's store](80-revisions-on-chains.md)
 - 81 [Revert as an ordinary write](81-revert-as-a-write.md)
+- 88 [Room and damage for revisions](88-room-and-damage-for-revisions.md)
 
 ## The server's threads
 
