@@ -25,6 +25,15 @@ Page for_a_reader(Page page, bool untried) {
   return left->as_page();
 }
 
+void note_shapes(const Page& page, PageReport& report) {
+  if (!page.whole() || report.asked_about.empty()) return;
+  const Page asked = page.select(report.asked_about);
+  for (std::size_t index = 0; index < asked.count(); ++index) {
+    const Object object = asked[index];
+    report.shapes[object.serial] = {object.kind, object.bytes.size()};
+  }
+}
+
 }  // namespace
 
 Image PageBuilder::cook(const Recipe& recipe) {
@@ -325,13 +334,7 @@ bool PageBuilder::refresh_postponed() {
       }
     };
     PageReport& report = *pages.at(image.id);
-    if (image.page.whole() && !report.asked_about.empty()) {
-      const Page asked = image.page.select(report.asked_about);
-      for (std::size_t index = 0; index < asked.count(); ++index) {
-        const Object object = asked[index];
-        report.shapes[object.serial] = {object.kind, object.bytes.size()};
-      }
-    }
+    note_shapes(image.page, report);
     report.finding = image.page.whole() ? if_whole
                      : fails_alone()    ? Finding::damaged
                                         : Finding::disk_failed;
