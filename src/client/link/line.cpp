@@ -260,14 +260,14 @@ bool Line::attend(std::unique_lock<std::mutex>& lock, Duration span) noexcept {
 Line::CallPointer Line::start_reading() {
   const MutexLock lock(mutex_);
   if (!call_ || !call_->open || std::exchange(call_->reading, true)) return nullptr;
-  post_socket_watcher(*call_);
+  watch_socket(*call_);
   return call_;
 }
 
 void Line::stop_reading(const CallPointer& call) {
   const MutexLock lock(mutex_);
   call->reading = false;
-  if (call_ == call) post_socket_watcher(*call);
+  if (call_ == call) watch_socket(*call);
 }
 
 bool Line::read(const CallPointer& call) noexcept {
@@ -311,10 +311,10 @@ void Line::write(const CallPointer& call) {
   call->writing = flow != Channel::Flow::idle;
   call->blocked = flow == Channel::Flow::blocked;
   if (flow == Channel::Flow::more) asio::post(reactor_.context, during(call, &Line::write));
-  if (call->blocked) post_socket_watcher(*call);
+  if (call->blocked) watch_socket(*call);
 }
 
-void Line::post_socket_watcher(const Call& call) {
+void Line::watch_socket(const Call& call) {
   reactor_.socket_watcher.expect(call.descriptor,
                                  {.reading = !call.reading, .writing = call.blocked});
 }

@@ -45,13 +45,13 @@ class Line : public std::enable_shared_from_this<Line> {
   [[nodiscard]] CallPointer start_reading();
   void stop_reading(const CallPointer& call);
   bool read(const CallPointer& call) noexcept;
-  // The next message that has come whole. Needs `mutex_`.
-  [[nodiscard]] std::optional<Buffer> receive(const CallPointer& call);
-  // Sends what the uplink has ready. Needs `mutex_`.
-  void send_due(const CallPointer& call);
+  // The next message that has come whole.
+  [[nodiscard]] std::optional<Buffer> receive(const CallPointer& call) STRAKE_REQUIRES(mutex_);
+  // Sends what the uplink has ready.
+  void send_due(const CallPointer& call) STRAKE_REQUIRES(mutex_);
   void write(const CallPointer& call);
-  // Tells the socket watcher what the reactor is to do next. Needs `mutex_`.
-  void post_socket_watcher(const Call& call);
+  // Tells the socket watcher what the reactor is to do next.
+  void watch_socket(const Call& call) STRAKE_REQUIRES(mutex_);
   void fail(const CallPointer& call, const protocol::Failure& why) noexcept;
   // Runs `step`, and ends the call if it throws.
   template <class Step>
