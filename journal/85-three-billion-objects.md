@@ -27,5 +27,5 @@ without a checkpoint. These are each second's edit p99 in the second run, of whi
 
     29 243 5 17 7 5 621 419 4 4 5 4 705 5 5 5 4 185 5 4 5 5 5 990 1023 4 4 4 7 704
 
-The cause is not known. There was no control without cold objects at this commit, so neither these stalls nor the collapse are shown to come from size.
+The cause was [found later](89-stalls-at-full-size.md). There was no control without cold objects at this commit, so neither these stalls nor the collapse are shown to come from size.
 Two things are worth a profile: the server reached its limit of memory in each of these runs, where the heap gives memory back; and any pass over 293,000 extents or 37,000 files under a lock that workers need.

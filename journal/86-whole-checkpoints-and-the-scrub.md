@@ -20,6 +20,7 @@ Rows are also fetched into the processor's cache before their shard's mutex is t
 
 At first every table was drafted, however small. `StopsHurryingOnceThereIsRoomThoughCommitsNeverPause` then failed, as its disk held 154 pages instead of 143.
 A table that takes one step gains nothing from an early draft, so it now has none. That test's margin is thin: with drafts off, it would fail at four of five capacities from 1.9 to 2.1 MB.
+A calm store settled at 43-69% of the longest tail, and the test asked for over half. It now uses pages that cost more to fold than a commit earns, and holds at nine capacities. A store that keeps hurrying has no backlog at any of them.
 
 ## The scrub
 
