@@ -31,7 +31,7 @@ A kept image that has failed lists its own place, which checkpoints already stor
 The scrub adds to it, and the cleaner and the other members mend from it. A mend counts in `Damage::mends()`, or compaction could put a remnant over the mended image.
 `strake lost` goes back from the present, and so reads each kept image once.
 
-The same independent tests found four more bugs, each now with a test that fails without its fix:
+The same independent tests found five more bugs, each now with a test that fails without its fix:
 
 | Bug | Cause |
 |---|---|
@@ -39,6 +39,7 @@ The same independent tests found four more bugs, each now with a test that fails
 | `verify` passed a damaged revision | It did not read a base that unfolded redo had replaced whole |
 | `verify` failed for a dropped one | A merge had lost its sweep |
 | `revert` gave a second name to a file that `strake lost` had renamed. Dropping either erased both | It took a free name to mean a dropped file |
+| `/health` stayed bad until a restart once a comparison had met damage | Its `Corrupt` passed for damage that the store does not track, which is never cleared |
 
 ## Figures
 

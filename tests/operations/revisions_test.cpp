@@ -94,6 +94,7 @@ TEST_P(RottedRevision, IsReportedAndBackupsHaveAllElse) {
     for (const std::string name : {"before", "marked", "after"}) {
       ASSERT_THAT(ask({"put", name}, std::string(3000, '.') + name + mark(state)), succeeds());
     }
+    ASSERT_THAT(ask({"put", "small"}, "marked" + mark(state)), succeeds());
     if (state == 3) break;
     for (const char* twin : {"a", "b"}) {
       ASSERT_THAT(ask({"revision", "create", std::to_string(state) + twin}), succeeds());
@@ -121,6 +122,7 @@ TEST_P(RottedRevision, IsReportedAndBackupsHaveAllElse) {
   ASSERT_EQ(taken.code, 0) << taken.err;
   EXPECT_THAT(taken.err, names_both);
   EXPECT_THAT(ask({"status"}), prints(HasSubstr("PROBLEM: revision \"" + rotten + "a\"")));
+  EXPECT_THAT(ask({"revision", "changes", rotten + "a"}), fails(corrupt, pages));
   const Ran lost = ask({"lost"});
   EXPECT_THAT(lost, fails(corrupt, "revision drop"));
   EXPECT_THAT(lost.out, names_both);

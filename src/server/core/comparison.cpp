@@ -3,6 +3,7 @@
 #include <strake/errors.hpp>
 
 #include "model/bucket.hpp"
+#include "model/remnant.hpp"
 
 namespace strake::core {
 namespace {
@@ -51,7 +52,7 @@ class Comparer {
  public:
   Comparer(Store& store, const Comparison& comparison) : store_(store), job_(comparison) {}
 
-  protocol::Differences run() && {
+  protocol::Reply run() && {
     found_.next = job_.next;
     for (const auto& [pages, file] : job_.stretches) {
       if (!visit(pages, file)) break;
@@ -62,6 +63,7 @@ class Comparer {
       throw SnapshotExpired(
           "a state that was being compared has expired or been dropped; run the view again");
     }
+    if (damage_) return protocol::Failure{protocol::Cause::corrupt, *damage_};
     return std::move(found_);
   }
 
@@ -73,7 +75,7 @@ class Comparer {
     const CommitNumber since = listing != nullptr ? listing->since : earlier.commit();
     for (PageId page = pages.first; page - pages.first < pages.count; ++page) {
       if (store_.head(page) <= since || store_.version(page, later) <= since) continue;
-      if (told_bytes_ >= limits::reply_bytes || read_bytes_ >= most_compared_bytes) {
+      if (damage_ || told_bytes_ >= limits::reply_bytes || read_bytes_ >= most_compared_bytes) {
         found_.next = page;
         return false;
       }
@@ -94,6 +96,10 @@ class Comparer {
     const std::vector<Page> to = store_.read(waiting_, job_.to, /*bulk=*/true);
     const auto* keys = std::get_if<protocol::Compare::Keys>(&job_.what);
     for (std::size_t i = 0; i < waiting_.size(); ++i) {
+      if (const auto left = Remnant::of(from[i].whole() ? to[i] : from[i])) {
+        damage_ = left->loss.cause;
+        break;
+      }
       read_bytes_ += from[i].size() + to[i].size();
       if (keys == nullptr) {
         compare_objects(waiting_[i], files_[i], from[i], to[i]);
@@ -138,13 +144,14 @@ class Comparer {
   std::vector<PageId> waiting_;
   std::vector<FileId> files_;  // Of those.
   protocol::Differences found_;
+  std::optional<std::string> damage_;
   std::size_t told_bytes_ = 0;
   std::size_t read_bytes_ = 0;
 };
 
 }  // namespace
 
-protocol::Differences compare(Store& store, const Comparison& comparison) {
+protocol::Reply compare(Store& store, const Comparison& comparison) {
   return Comparer(store, comparison).run();
 }
 

@@ -1,5 +1,5 @@
 #pragma once
-#include "protocol/revisions.hpp"
+#include "protocol/replies.hpp"
 #include "store/store.hpp"
 
 namespace strake::core {
@@ -20,6 +20,7 @@ struct Comparison {
 
 // It reads only the pages that were written between the two, and stops early if there is much to
 // read or to tell. It waits for the disk, so it is for a ReplyMaker. Throws as Store::read() does.
-[[nodiscard]] protocol::Differences compare(Store& store, const Comparison& comparison);
+// A damaged page gives a Failure. The store reports that itself, for only as long as it lasts.
+[[nodiscard]] protocol::Reply compare(Store& store, const Comparison& comparison);
 
 }  // namespace strake::core
