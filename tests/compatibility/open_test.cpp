@@ -1,4 +1,5 @@
 // Opens what earlier versions wrote. See README.md.
+#include "compatibility/listings.hpp"
 #include "operations/fixture.hpp"
 
 namespace strake::test {
@@ -24,13 +25,23 @@ class Compatibility : public testing::TestWithParam<std::string> {
         url.replace(url.find(address), address.size(), server.port().address()));
   }
 
-  void expect_state(const std::string& state) const {
-    Database db = connect("reader_url");
-    const Contents found = contents_of(db);
-    const Contents wanted = expected.at(state).at("contents");
+  static void expect_contents(const Contents& found, const Contents& wanted) {
     EXPECT_EQ(found.size(), wanted.size());
     for (const auto& [item, value] : wanted) {
       EXPECT_TRUE(found.contains(item) && found.at(item) == value) << item;
+    }
+  }
+
+  void expect_state(const std::string& state) const {
+    Database db = connect("reader_url");
+    const nlohmann::json& wanted = expected.at(state);
+    expect_contents(contents_of(db), wanted.at("contents"));
+    // Formats 1 and 3 have neither.
+    EXPECT_EQ(check_outs_of(db), wanted.value("check_outs", nlohmann::json::array()));
+    EXPECT_EQ(revisions_of(db), wanted.value("revisions", nlohmann::json::array()));
+    for (const RevisionInfo& one : db.revisions()) {
+      expect_contents(contents_of(db, one.revision),
+                      expected.at("revision_contents").at(one.revision.name));
     }
     View view = db.begin_view();
     for (const ObjectId id : erased_in(state)) EXPECT_FALSE(view.contains(id));
@@ -80,6 +91,9 @@ TEST_P(Compatibility, AKilledServersDatabaseOpensWhole) {
   server.start();
   expect_state("database");
   expect_verdicts();
+  if (expected.contains("revoked_url")) {
+    EXPECT_THROW(std::ignore = connect("revoked_url"), Denied);
+  }
   expect_to_carry_on("database");
 }
 
@@ -89,12 +103,15 @@ TEST_P(Compatibility, ARevisionKeepsThePagesThatTheOlderReleaseWrote) {
   server.start();
   const Contents wanted = expected.at("database").at("contents");
   const Revision upgraded = connect().create_revision("upgraded");
-  connect().update([](Transaction& tx) { tx.drop_file("old"); });
+  // The administrator's broken check-out would stop its own saves.
+  const std::string editor = server.add_user("editor", "read-write");
+  Database::connect(editor).update([](Transaction& tx) { tx.drop_file("old"); });
   server.restart();
-  Database db = connect();
+  Database db = Database::connect(editor);
   EXPECT_FALSE(contents_of(db) == wanted);
   EXPECT_TRUE(contents_of(db, upgraded) == wanted);
   db.update([&](Transaction& tx) { tx.revert("old", upgraded); });
+  connect().drop_revision(upgraded);
   expect_state("database");
   expect_to_carry_on("database");
 }
@@ -109,7 +126,25 @@ TEST_P(Compatibility, ABackupRestoresWhole) {
   expect_to_carry_on("backup");
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, Compatibility, testing::Values("format-1", "format-3"));
+INSTANTIATE_TEST_SUITE_P(Formats, Compatibility,
+                         testing::Values("format-1", "format-3", "format-4"));
+
+// The archives of earlier formats have fixtures of their own.
+using ArchiveCompatibility = Compatibility;
+
+TEST_P(ArchiveCompatibility, CarriesTheBackupToTheLastCommit) {
+  const fs::path archive = copy.path() / "archive";
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  ASSERT_THAT(
+      run_strake({"restore", copy.path() / "backup", server.folder(), "--archive", archive}),
+      succeeds());
+  server.start();
+  expect_state("database");
+  EXPECT_THROW(std::ignore = connect("revoked_url"), Denied);
+  expect_to_carry_on("database");
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, ArchiveCompatibility, testing::Values("format-4"));
 
 }  // namespace
 }  // namespace strake::test

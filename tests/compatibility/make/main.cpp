@@ -3,6 +3,7 @@
 #include <iostream>
 
 #include "base/check.hpp"
+#include "compatibility/listings.hpp"
 #include "operations/fixture.hpp"
 
 namespace strake::test {
@@ -32,9 +33,12 @@ class Maker {
     expected_["address"] = server_.port().address();
     expected_["url"] = server_.url();
     expected_["reader_url"] = server_.add_user("reader", "read-only");
+    expected_["revoked_url"] = server_.add_user("leaver", "read-write");
 
     add_one_of_everything("old");
     write_until_checkpointed();
+    server_.set_flags({"--archive", into / "archive"});
+    server_.restart();
     check(run_at(server_.url(), {"backup", into / "backup"}).code == 0, "the backup succeeds");
     record("backup");
 
@@ -43,6 +47,7 @@ class Maker {
     const CommitNumber first_new = newest_;
     add_one_of_everything("new");
     change_and_erase("old", 7);
+    check(run_strake({"user", "revoke", server_.folder(), "leaver"}).code == 0, "it is revoked");
     record("database");
     Transaction undecided = db_.begin();
     undecided.bind("undecided", undecided.create(undecided.file("new").value(), {}));
@@ -75,11 +80,26 @@ class Maker {
       tx.create_file(age + " empty");
       tx.create_index(age + " empty");
     });
+    check_out_and_freeze(age);
     change_and_erase(age, 1);
 
     const TransactionId unused = db_.new_transaction_id();
     check(db_.outcome(unused).outcome == Outcome::aborted, "asking aborts an undecided id");
     expected_["aborted"].push_back(unused.to_string());
+  }
+
+  // Leaves two check-outs, one of them broken, and a revision. One of each comes and goes.
+  void check_out_and_freeze(const std::string& age) {
+    const ObjectId object =
+        db_.view([&](View& view) { return view.lookup(age + " of 1").value(); });
+    const FileId file = db_.view([&](View& view) { return view.file(age + " empty").value(); });
+    db_.check_in(db_.check_out(object));
+    db_.break_check_out(db_.check_out(object, age + " object"));
+    std::ignore = db_.check_out(file, age + " file");
+
+    db_.drop_revision(db_.create_revision("dropped"));
+    expected_["revision_contents"][age] = contents_of(db_);
+    db_.create_revision(age);
   }
 
   // Changes three parts from `first` on and the large objects, and drops a file and an index.
@@ -99,6 +119,7 @@ class Maker {
       tx.write(tx.lookup(index, key(0)).value(), bytes_of(numbered_lines("grown ", 20'000)));
       tx.patch(tx.lookup(index, key(1)).value(), 2, bytes_of("patched"));
       tx.patch(tx.lookup(age + " upload").value(), first * 500'000, bytes_of("patched"));
+      tx.add(tx.lookup(age + " of 2000").value(), 100, first);
       small = tx.lookup(index, key(2)).value();
       tx.unbind(index, key(2));
       tx.erase(small);
@@ -131,7 +152,10 @@ class Maker {
   }
 
   void record(const std::string& state) {
-    expected_[state] = {{"contents", contents_of(db_)}, {"erased", erased_}};
+    expected_[state] = {{"contents", contents_of(db_)},
+                        {"erased", erased_},
+                        {"check_outs", check_outs_of(db_)},
+                        {"revisions", revisions_of(db_)}};
   }
 
   ServerProcess server_{{.memory = "2GiB"}};
