@@ -62,7 +62,6 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 64 [Check-outs as commits](64-check-outs-as-commits.md)
 - 80 [Revisions on today's store](80-revisions-on-chains.md)
 - 81 [Revert as an ordinary write](81-revert-as-a-write.md)
-- 88 [Room and damage for revisions](88-room-and-damage-for-revisions.md)
 
 ## The server's threads
 
@@ -84,6 +83,7 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 36 [Setting pages aside](36-setting-pages-aside.md)
 - 56 [Slack between the cleaner and the commits](56-slack-for-the-cleaner.md)
 - 86 [Whole checkpoints in steps, and a scrub](86-whole-checkpoints-and-the-scrub.md)
+- 88 [Room and damage for revisions](88-room-and-damage-for-revisions.md)
 
 ## Backups and the archive
 
@@ -119,12 +119,13 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 72 [What binds `tangle`](72-what-binds-tangle.md)
 - 83 [A ledger of the server in `roam`](83-a-ledger-of-roam.md)
 - 85 [Three billion objects, for the first time](85-three-billion-objects.md)
+- 89 [The stalls at full size](89-stalls-at-full-size.md)
 
-## Testing
+## Testing and the code
 
 - 10 [What the simulator found](10-what-the-simulator-found.md)
 - 19 [The promises under real faults](19-the-promises-under-real-faults.md)
 - 31 [The gate](31-the-gate.md)
 - 52 [Shaking the tests](52-shaking-the-tests.md)
-- 92 [The tests of 0.2.0 that are gone](92-tests-that-are-gone.md)
 - 90 [Plain words and checked locks](90-plain-words-and-checked-locks.md)
+- 92 [The tests of 0.2.0 that are gone](92-tests-that-are-gone.md)
