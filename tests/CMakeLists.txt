@@ -42,7 +42,7 @@ endfunction()
 function(strake_harness_tests suite)
   find_package(Python REQUIRED COMPONENTS Interpreter)
   set(environment
-    PYTHONPATH=${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/tests/python:${CMAKE_CURRENT_SOURCE_DIR}
+    PYTHONPATH=${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/tests/python:${PROJECT_SOURCE_DIR}/tests/cluster:${CMAKE_CURRENT_SOURCE_DIR}
     PYTHONDONTWRITEBYTECODE=1 STRAKE_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY} STRAKE_SUITE=${suite})
   string(TOLOWER ${suite} label)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${ARGN})
