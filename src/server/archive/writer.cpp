@@ -393,7 +393,7 @@ void ArchiveWriter::begin_file(CommitNumber start, const LogExcerpt& excerpt) {
   check(!file_ || after > file_after_, "no file of the archive is begun twice");
   if (file_) {
     // A sealed file that the end does not name says that a later one has been lost.
-    force_end();
+    end_file_.force();
     // One of format 1 ends within a block, which a seal could tear.
     if (file_->end().offset % block_size == 0) file_->seal();
     require_in_place();
