@@ -31,7 +31,8 @@ class TlsLink final : public client::Link {
 
   void start(Listener& listener) override {
     listener_ = &listener;
-    main_ = route_to(first_address_).line;
+    main_ = add_route(first_address_).line;
+    main_->start();  // Last, since its first tick may come at once.
   }
   void stop() override {
     for (const Route& route : routes_) route.line->stop();
@@ -76,11 +77,15 @@ class TlsLink final : public client::Link {
   Route& route_to(const std::string& address) {
     const auto known = std::ranges::find(routes_, address, &Route::address);
     if (known != routes_.end()) return *known;
-    const auto line =
-        std::make_shared<Line>(reactor_, Address::parse(address), server_key_, *listener_);
-    if (main_) line->rest_until(never);
-    line->start();
-    return routes_.emplace_back(Route{address, line});
+    Route& route = add_route(address);
+    route.line->rest_until(never);
+    route.line->start();
+    return route;
+  }
+
+  Route& add_route(const std::string& address) {
+    auto line = std::make_shared<Line>(reactor_, Address::parse(address), server_key_, *listener_);
+    return routes_.emplace_back(Route{address, std::move(line)});
   }
 
   void choose_main() {
