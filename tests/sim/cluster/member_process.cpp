@@ -233,7 +233,9 @@ void MemberProcess::on_admitted(const Connection& connection, bool goodbye) {
 void MemberProcess::disclose_lease() {
   const Duration ago = options_.core.read_lease - 1ns;
   if (member_->may_serve(machine().now() - ago)) {
-    node_.cluster.referee.on_willing(node_.name, served_term_, nullptr, ago);
+    // It may die between winning its term and starting the service that would note that.
+    const Term term = member_->status(machine().now()).term;
+    node_.cluster.referee.on_willing(node_.name, term, nullptr, ago);
   }
 }
 
