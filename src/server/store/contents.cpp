@@ -54,8 +54,9 @@ void Contents::apply(Group& group, bool serving, bool admitted) {
 void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serving,
                       bool admitted) {
   const auto& [id, number, parts] = whole;
-  // Replay may begin before commits that the checkpoint holds, for a later one's first part.
-  if (!serving && number <= last_commit_) return;
+  // Replay may begin before commits that the checkpoint holds, for a later one's first part. A
+  // standby whose log was damaged there is sent those commits again.
+  if ((!serving || !admitted) && number <= last_commit_) return;
   if (number != last_commit_ + 1) throw Malformed("a commit is missing before this one");
   last_commit_ = number;
 
