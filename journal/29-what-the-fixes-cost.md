@@ -54,7 +54,7 @@ So in all an edit takes about 70% longer, at the median and at p99.
 | 500 writes and 200 MB a second for the server, one run of 120 s | 5.9, 49, 214 | 7.6, 75, 352 | `40e2654` |
 | The same cap for the whole device, one run of 120 s | 29, 11,000, 27,000 | 176, 54,000, 95,000 | `6ced341` |
 
-[The last cap](../docs/performance.md#on-a-capped-disk) also counts the file system's journal, which each forced rename writes. Under it
+[The last cap](91-measuring-the-release.md#on-a-capped-disk) also counts the file system's journal, which each forced rename writes. Under it
 `1af5ea3` fell behind for 74 s and caught up. `6ced341` never caught up, and 7.5% of its edits failed or were unfinished. It forced 24-41 groups
 a second, where the hottest object alone needs 23 turns. The second force is the likely cause, but was not timed alone.
 
