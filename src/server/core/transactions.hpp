@@ -157,7 +157,7 @@ class Transactions {
   // While the holder may yet trade the lock that is in the way, gives the time to look again.
   [[nodiscard]] std::optional<Time> ask_to_trade(const Blocker& blocker, const Transaction& waiter,
                                                  Time now);
-  void guard_absences(Transaction& certifier, const PageRedo& redo, Time now);
+  [[nodiscard]] bool guard_absences(Transaction& certifier, const PageRedo& redo, Time now);
   void forget_absences(const Transaction& transaction);
   [[nodiscard]] bool is_of_a_tree(PageId page) const;
 

@@ -84,20 +84,31 @@ bool Transactions::guard_absences(Transaction& certifier, Time now) {
       wake_at(certifier.id(), now);
       return false;
     }
-    for (const PageRedo& redo : certifier.parts[certifier.parts_searched++].pages()) {
-      if (redo.growth > 0 && is_of_a_tree(redo.page)) guard_absences(certifier, redo, now);
+    for (const PageRedo& redo : certifier.parts[certifier.parts_searched].pages()) {
+      if (redo.growth > 0 && is_of_a_tree(redo.page) && !guard_absences(certifier, redo, now)) {
+        wake_at(certifier.id(), now + time_to_commit);
+        return false;
+      }
     }
+    ++certifier.parts_searched;
   }
   return true;
 }
 
-void Transactions::guard_absences(Transaction& certifier, const PageRedo& redo, Time now) try {
+// False while a holder is entering the log. It takes no more locks, and if it has several parts
+// it may have no number yet, so the certifier would overtake it.
+bool Transactions::guard_absences(Transaction& certifier, const PageRedo& redo, Time now) try {
+  bool guarded = true;
   const auto guard = [&](Serial bucket, tree::Key key) {
     ++steps_taken;
     const auto* holders = find_in(absences_, tree::print_of(bucket, key));
     if (holders == nullptr) return;
     for (Transaction* holder : *holders) {
-      if (holder == &certifier || holder->phase == Transaction::Phase::logged) continue;
+      if (holder == &certifier) continue;
+      if (holder->phase == Transaction::Phase::logged) {
+        guarded = false;
+        continue;
+      }
       probe<"absence guarded in a commit's bucket">();
       std::array read{protocol::PageObjects{redo.page, ObjectSet(bucket)}};
       lock_reads(*holder, read, now);
@@ -110,8 +121,9 @@ void Transactions::guard_absences(Transaction& certifier, const PageRedo& redo, 
       guard(written.serial(i), tree::take<tree::Value>(rest).second);
     }
   }
+  return guarded;
 } catch (const Corrupt&) {
-  return;  // A client may write any bytes there. No reader will take them for keys.
+  return true;  // A client may write any bytes there. No reader will take them for keys.
 }
 
 void Transactions::forget_absences(const Transaction& transaction) {
