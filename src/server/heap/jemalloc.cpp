@@ -159,7 +159,12 @@ std::uint64_t resident_bytes() {
   const std::uint64_t margin = std::max(limit / 128, std::min<std::uint64_t>(limit / 12, 16 << 20));
   for (std::uint64_t before = 0;;) {
     const std::uint64_t resident = resident_bytes();
-    if (resident > limit - margin) mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+    if (resident > limit - margin && !getenv("NOPURGE")) {
+      const auto now = [] { return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count(); };
+      const double t = now();
+      mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+      if (getenv("DOG")) std::ofstream(getenv("DOG"), std::ios::app) << fmt::format("P {:.3f} {:.0f} {}\n", t, (now() - t) * 1e3, ((long)resident - (long)resident_bytes()) >> 20);
+    }
     const bool closing_in =
         resident > std::exchange(before, resident) && resident + 4 * margin > limit;
     std::this_thread::sleep_for(closing_in ? measuring_interval / 10 : measuring_interval);

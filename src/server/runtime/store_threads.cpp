@@ -4,6 +4,7 @@
 
 #include "base/priority.hpp"
 #include "net/threads.hpp"
+#include "runtime/dog.hpp"
 
 namespace strake::server {
 namespace {
@@ -31,6 +32,7 @@ StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<voi
           net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }));
     });
   };
+  dog::start();
   start("strake-log", &StoreThreads::write);
   start("strake-index", &StoreThreads::index);
   start("strake-room", &StoreThreads::make_room);
@@ -54,7 +56,7 @@ void StoreThreads::write() {
 
 void StoreThreads::index() {
   set_priority(Priority::urgent);
-  while (index_wanted_.wait()) driver_.index();
+  while (index_wanted_.wait()) { driver_.index(); ++dog::beats; }
 }
 
 void StoreThreads::make_room() {
