@@ -60,7 +60,12 @@ void Cluster::init(Node& first) {
 }
 
 void Cluster::join(Node& joiner, const cluster::Name& replaced) {
-  for (int tries = 0; !is_member(joiner); scheduler.sleep(10ms)) {
+  // As `strake cluster join` does, it waits until the primary has saved the new list.
+  const auto is_admitted = [&] {
+    return is_member(joiner) && primary() != nullptr &&
+           std::ranges::count(primary()->membership.members, address_of(joiner)) > 0;
+  };
+  for (int tries = 0; !is_admitted(); scheduler.sleep(10ms)) {
     check(++tries < 10'000, "a member can be added");
     if (primary() == nullptr) continue;
     primary()->call([&](cluster::Member& member, Time now) {
