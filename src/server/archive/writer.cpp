@@ -392,6 +392,8 @@ void ArchiveWriter::begin_file(CommitNumber start, const LogExcerpt& excerpt) {
   const CommitNumber after = std::max(start, next_file_);
   check(!file_ || after > file_after_, "no file of the archive is begun twice");
   if (file_) {
+    // A sealed file that the end does not name says that a later one has been lost.
+    force_end();
     // One of format 1 ends within a block, which a seal could tear.
     if (file_->end().offset % block_size == 0) file_->seal();
     require_in_place();
