@@ -24,15 +24,14 @@ class TlsLink final : public client::Link {
   explicit TlsLink(const Url& url)
       : reactor_(next_reactor()),
         server_key_(url.server_key),
-        main_(std::make_shared<Line>(reactor_, url.address, server_key_)),
-        routes_{{url.address.to_string(), main_}} {}
+        first_address_(url.address.to_string()) {}
   TlsLink(const TlsLink&) = delete;
   TlsLink& operator=(const TlsLink&) = delete;
   ~TlsLink() override { stop(); }
 
   void start(Listener& listener) override {
     listener_ = &listener;
-    main_->start(listener);
+    main_ = route_to(first_address_).line;
   }
   void stop() override {
     for (const Route& route : routes_) route.line->stop();
@@ -77,9 +76,9 @@ class TlsLink final : public client::Link {
   Route& route_to(const std::string& address) {
     const auto known = std::ranges::find(routes_, address, &Route::address);
     if (known != routes_.end()) return *known;
-    const auto line = std::make_shared<Line>(reactor_, Address::parse(address), server_key_);
-    line->rest_until(never);
-    line->start(*listener_);
+    const auto line = std::make_shared<Line>(reactor_, Address::parse(address), server_key_, *listener_);
+    if (main_) line->rest_until(never);
+    line->start();
     return routes_.emplace_back(Route{address, line});
   }
 
@@ -92,6 +91,7 @@ class TlsLink final : public client::Link {
 
   Reactor& reactor_;
   const std::string server_key_;
+  const std::string first_address_;
   Listener* listener_ = nullptr;
   std::shared_ptr<Line> main_;
   std::vector<Route> routes_;  // None is removed, since a thread may be waiting in its line.

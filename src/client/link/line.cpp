@@ -78,14 +78,10 @@ void Line::tell(Event event) {
   if (listener_ != nullptr) event(*listener_);
 }
 
-Line::Line(Reactor& reactor, Address address, std::string server_key)
-    : reactor_(reactor), address_(std::move(address)), server_key_(std::move(server_key)) {}
+Line::Line(Reactor& reactor, Address address, std::string server_key, Listener& listener)
+    : reactor_(reactor), address_(std::move(address)), server_key_(std::move(server_key)), listener_(&listener) {}
 
-void Line::start(Listener& listener) {
-  {
-    const MutexLock lock(listening_);
-    listener_ = &listener;
-  }
+void Line::start() {
   ticks_->tick = [weak = weak_from_this()] {
     const auto self = weak.lock();
     return self && self->tick();

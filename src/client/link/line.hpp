@@ -16,9 +16,10 @@ class Line : public std::enable_shared_from_this<Line> {
  public:
   using Listener = client::Link::Listener;
 
-  Line(Reactor& reactor, Address address, std::string server_key);
+  Line(Reactor& reactor, Address address, std::string server_key, Listener& listener);
 
-  void start(Listener& listener);
+  // It takes no lock, so the listener may hold its own.
+  void start();
   void stop() noexcept;
   void connect(client::Link::Attempt attempt);
   void send(Buffer frame);
