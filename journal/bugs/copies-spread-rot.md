@@ -15,8 +15,11 @@ The page was lost for good, or a commit's number was.
 | Check each slab as it is sent | No second read, but the receiver's good copy is gone by then |
 | Refuse a copy that has damage | One bad page would keep a cluster from ever becoming whole |
 
+A member that has restarted and is behind is not trusted, so at first the receiver was never asked. One of the next 17,000 cluster seeds showed that. A request now names each commit's epoch, and any member may answer it.
+A page is still lost if it rots on the only member that has its newest version.
+
 **Cost.** The source reads its pages twice, so a copy begins later by the time of one `verify`.
 
 **Beside it,** a reader got `Corrupt`, which is final, if no other member answered within 2 s, or if none had been heard just after a takeover. That is now `Unavailable`, so it is rerun.
 
-**Tests.** `UnnoticedRot.InPagesIsNotSpreadByCopies`, `InReceiptsIsNotSpreadByCopies` and `RottedPages.AreOnlyUnavailableWhileNoOtherMemberAnswers` fail without it.
+**Tests.** `UnnoticedRot.InPagesIsNotSpreadByCopies`, `IsRepairedFromTheStoreThatACopyIsAboutToReplace`, `InReceiptsIsNotSpreadByCopies` and `RottedPages.AreOnlyUnavailableWhileNoOtherMemberAnswers` fail without it.

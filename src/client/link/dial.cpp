@@ -76,7 +76,8 @@ class TlsLink final : public client::Link {
   Route& route_to(const std::string& address) {
     const auto known = std::ranges::find(routes_, address, &Route::address);
     if (known != routes_.end()) return *known;
-    const auto line = std::make_shared<Line>(reactor_, Address::parse(address), server_key_, *listener_);
+    const auto line =
+        std::make_shared<Line>(reactor_, Address::parse(address), server_key_, *listener_);
     if (main_) line->rest_until(never);
     line->start();
     return routes_.emplace_back(Route{address, line});

@@ -79,7 +79,10 @@ void Line::tell(Event event) {
 }
 
 Line::Line(Reactor& reactor, Address address, std::string server_key, Listener& listener)
-    : reactor_(reactor), address_(std::move(address)), server_key_(std::move(server_key)), listener_(&listener) {}
+    : reactor_(reactor),
+      address_(std::move(address)),
+      server_key_(std::move(server_key)),
+      listener_(&listener) {}
 
 void Line::start() {
   ticks_->tick = [weak = weak_from_this()] {

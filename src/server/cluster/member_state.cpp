@@ -392,7 +392,7 @@ void Member::State::on(const Name& from, Copy copy, Time now) {
 }
 
 void Member::State::on(const Name& from, const PagesWanted& wanted, Time /*now*/) {
-  if (trusted && keeper.open() != nullptr) keeper.open()->repairer.on_request(from, wanted);
+  if (keeper.open() != nullptr) keeper.open()->repairer.on_request(from, wanted, trusted);
 }
 
 void Member::State::on(const Name& from, const PageCopies& copies, Time now) {

@@ -131,6 +131,9 @@ struct Copy {
 // From a member whose store has damaged pages.
 struct PagesWanted {
   std::vector<PageVersion> versions;
+  // With these, a commit's number means the same to a member that is not trusted.
+  std::uint64_t history = 0;
+  std::vector<std::uint64_t> epochs;  // Of each version's commit.
 };
 
 struct PageCopies {

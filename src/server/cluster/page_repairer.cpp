@@ -19,16 +19,27 @@ PageCopies read_copies(const storage::PageRescue& pages, const PagesWanted& want
   return found;
 }
 
+// Of any other version, a member that is not trusted knows nothing.
+void keep_only_proven(PageCopies& found, const PagesWanted& wanted, const Store& store) {
+  const std::vector<Epoch> epochs = store.epochs();
+  for (auto epoch = wanted.epochs.begin(); PageCopy & copy : found.copies) {
+    const bool same = *epoch++ == epoch_of(copy.version.commit, epochs);
+    if (!same || wanted.history != store.history() || copy.result != PageCopy::Result::whole) {
+      copy = {copy.version};
+    }
+  }
+}
+
 }  // namespace
 
 Names PageRepairer::sources(Time now) const {
-  return parts_.others(now, [](const Report& it) { return it.trusted; });
+  return parts_.others(now, [](const Report& it) { return has_open_store(it.role); });
 }
 
 void PageRepairer::ask(Time now) {
   const bool sweep = now >= next_sweep_;
   if (sweep) next_sweep_ = now + look_for_damage;
-  const PagesWanted wanted{pages_.wanted(most_pages_wanted, !sweep)};
+  PagesWanted wanted{pages_.wanted(most_pages_wanted, !sweep)};
   if (sweep) {
     std::erase_if(asked_, [&](const auto& entry) {
       return std::ranges::count(wanted.versions, entry.first) == 0;
@@ -37,22 +48,30 @@ void PageRepairer::ask(Time now) {
   if (wanted.versions.empty()) return;
 
   const Names others = sources(now);
-  if (others.empty() && parts_.alone()) {
+  if (parts_.alone() && parts_.others(now, &Report::trusted).empty()) {
     std::vector<PageCopy> none;
     none.reserve(wanted.versions.size());
     for (const PageVersion& version : wanted.versions) none.push_back({version});
     return take(std::move(none));
   }
-  for (const PageVersion& version : wanted.versions) asked_.try_emplace(version);
+  wanted.history = store_.history();
+  const std::vector<Epoch> epochs = store_.epochs();
+  for (const PageVersion& version : wanted.versions) {
+    asked_.try_emplace(version);
+    wanted.epochs.push_back(epoch_of(version.commit, epochs));
+  }
   for (const Name& name : others) parts_.host.send(name, wanted);
 }
 
-void PageRepairer::on_request(const Name& from, const PagesWanted& wanted) {
+void PageRepairer::on_request(const Name& from, const PagesWanted& wanted, bool trusted) {
+  if (wanted.versions.size() != wanted.epochs.size()) return;
   if (wanted.versions.size() > most_pages_wanted || !reading_for_.insert(from).second) return;
   parts_.jobs.run(
       owner_,
-      [&pages = pages_, wanted, most = parts_.settings.piece_bytes] {
-        return read_copies(pages, wanted, most);
+      [&store = store_, wanted, trusted, most = parts_.settings.piece_bytes] {
+        PageCopies found = read_copies(store.replica().pages(), wanted, most);
+        if (!trusted) keep_only_proven(found, wanted, store);
+        return found;
       },
       [this, from](const PageCopies& copies, Time /*now*/) {
         reading_for_.erase(from);
@@ -71,7 +90,9 @@ void PageRepairer::on_copies(const Name& from, const PageCopies& copies, Time no
       copy.result =
           std::max(copy.result, answers->try_emplace(name, Result::not_yet).first->second);
     }
-    if (copy.result == Result::not_yet) continue;
+    const bool is_final =
+        copy.result == Result::whole || !parts_.others(now, &Report::trusted).empty();
+    if (copy.result == Result::not_yet || !is_final) continue;
     asked_.erase(copy.version);
     settled.push_back(std::move(copy));
   }

@@ -6,15 +6,16 @@
 namespace strake::cluster {
 
 // Mends the damaged pages of a member's store with the other members' copies, and gives them its
-// own. Members fold their pages apart, so one disk's rot is not on another. Only trusted members
-// take part, since a commit's number means the same to all of those.
+// own. Members fold their pages apart, so one disk's rot is not on another. Only a trusted member
+// asks. One that is not trusted may have the last good copy, so it gives those that it can prove.
 class PageRepairer {
  public:
-  PageRepairer(Parts& parts, Store& store) : parts_(parts), pages_(store.replica().pages()) {}
+  PageRepairer(Parts& parts, Store& store)
+      : parts_(parts), store_(store), pages_(store.replica().pages()) {}
 
   // At each heartbeat, and when a reader begins to wait.
   void ask(Time now);
-  void on_request(const Name& from, const PagesWanted& wanted);
+  void on_request(const Name& from, const PagesWanted& wanted, bool trusted);
   void on_copies(const Name& from, const PageCopies& copies, Time now);
 
  private:
@@ -22,6 +23,7 @@ class PageRepairer {
   void take(std::vector<PageCopy> copies);
 
   Parts& parts_;
+  Store& store_;
   storage::PageRescue& pages_;
   const Jobs::Owner owner_ = Jobs::new_owner();
   Time next_sweep_ = Time::min();  // For the pages that no reader waits for.

@@ -61,6 +61,12 @@ TEST_F(RottedPages, AreOnlyUnavailableWhileNoOtherMemberAnswers) {
 // Nobody reads what has rotted on `b`, which is then the source of both other members' copies.
 class UnnoticedRot : public ClusterStage {
  protected:
+  UnnoticedRot() : ClusterStage(holding_little_log()) {}
+  static ServerOptions holding_little_log() {
+    ServerOptions options;
+    options.store.held_log_bytes = 256 * limits::kib;
+    return options;
+  }
   void rot_and_replace_the_others(const std::string& file) {
     pass(10s);
     b.stop(Crash::kill);
@@ -112,6 +118,34 @@ TEST_F(UnnoticedRot, IsFoundByEachMembersScrubAndMendedFromTheOthers) {
     EXPECT_EQ(copies(*node), 0);
   }
   EXPECT_EQ(truth(p), "1");
+}
+
+// `c` has restarted and is behind, so it is not trusted, and `a` never answers.
+TEST_F(UnnoticedRot, IsRepairedFromTheStoreThatACopyIsAboutToReplace) {
+  const ObjectId cold = client().db.update(
+      [](Transaction& txn) { return txn.create(txn.create_file("cold"), bytes_of("1")); });
+  pass(10s);
+  drop(c);
+  const std::uint64_t left_at = log_of(a).forced.address;
+  while (log_of(a).forced.address < left_at + 4 * cluster.options.store.held_log_bytes) {
+    write(q, std::string(1500, 'q'));
+  }
+  pass(10s);
+  b.stop(Crash::kill);
+  std::ranges::fill(b.disk().contents("pages/images"), std::byte{1});
+  for (const Node* to : {&b, &c}) {
+    intercept<cluster::PageCopies>(a, *to, [](const auto& /*copies*/) { return Fate::lose; });
+  }
+  b.start();
+  ASSERT_TRUE(soon([&] { return serves(a) && b.role() == cluster::Role::standby; }, 20s));
+  pass(2s);
+  c.start();
+  ASSERT_TRUE(soon([&] { return cluster.whole(); }, 30s));
+  ASSERT_EQ(notes(c, "database from b"), 1);
+  if (!serves(c)) std::ignore = cluster.primary()->switch_over("c");
+  ASSERT_TRUE(soon([&] { return serves(c); }));
+  EXPECT_EQ(truth(cold), "1");
+  heal();
 }
 
 TEST_F(UnnoticedRot, InReceiptsIsNotSpreadByCopies) {
