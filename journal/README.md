@@ -130,4 +130,5 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 90 [Plain words and checked locks](90-plain-words-and-checked-locks.md)
 - 91 [Measuring the release](91-measuring-the-release.md)
 - 92 [The tests of 0.2.0 that are gone](92-tests-that-are-gone.md)
+- 94 [An independent test of one server](94-an-independent-test-of-one-server.md)
 - 93 [Checking the release of 0.3.0](93-checking-the-release.md)
