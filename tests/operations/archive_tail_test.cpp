@@ -163,6 +163,27 @@ TEST_F(ArchiveWithATail, OneThatCannotBeReadStopsNoServerWhoseFileIsWhole) {
   EXPECT_EQ(ArchiveWriter(directory, source, 1 << 30).through(), 1);
 }
 
+TEST_F(ArchiveWithATail, GivesItsCommitsWithoutTheEndAndNamesThemAsUnsure) {
+  commit(10);
+  const std::string forced = read_file(file);
+  commit(10);
+  commit(10);
+  writer.reset();
+  fs::remove(end);
+  for (const std::string& rest : {std::string(), std::string(block_size, '\0')}) {
+    write_file(file, forced + rest);
+    CommitNumber reached = 0;
+    const auto note = [&](const ArchiveRecord& record) {
+      if (const auto* whole = std::get_if<WholeCommit>(&record)) reached = whole->number;
+      return true;
+    };
+    const auto reader = backup::ArchiveReader::open(folder.path(), history);
+    EXPECT_THAT([&] { reader->read({}, note, [](auto, auto) {}); },
+                ThrowsMessage<Corrupt>(HasSubstr("Commits 2 to 3 are only in its tail")));
+    EXPECT_EQ(reached, 3);
+  }
+}
+
 TEST_F(ArchiveWithATail, NeedsNoneOnceItIsClosed) {
   commit(10);
   writer->close();

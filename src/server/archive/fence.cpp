@@ -1,5 +1,7 @@
 #include "archive/fence.hpp"
 
+#include <ranges>
+
 #include <fmt/core.h>
 
 #include "archive/tail.hpp"
@@ -9,27 +11,80 @@ namespace strake {
 namespace {
 
 constexpr std::string_view reign_prefix = ".reign-";
+constexpr const char* left_suffix = "-left";
 
-void replace_by_copy(const Directory& folder, const std::string& name) {
-  if (!folder.contains(name)) return;
-  const PrivateFile old(folder, name, O_RDONLY);
-  replace_file(folder, name,
-               [&](const PrivateFile& copy) { copy_range(old, 0, old.size(), copy, 0); });
+bool is_readable(const Directory& folder, const std::string& name) {
+  const PrivateFile file(folder, name, O_RDONLY);
+  std::vector<std::byte> memory(1 << 20);
+  try {
+    for (std::uint64_t at = 0; file.read(memory, at) > 0; at += memory.size()) {
+    }
+    return true;
+  } catch (const DiskError&) {
+    return false;
+  }
+}
+
+// Zero if the end will not say.
+CommitNumber noted_file(const Directory& folder) {
+  try {
+    return SlotFile::read<ArchiveEnd>(folder, archive_end_name).value_or(ArchiveEnd{}).file_after;
+  } catch (const Error&) {
+    return 0;
+  }
+}
+
+// The end is read first, so that the copies have all that it speaks of. It is replaced last, so
+// that its lock still tells of the writer if this is cut short.
+void evict_writer(const Directory& claimed, bool for_backup) {
+  const auto with = [&](const std::string& name, const auto& step) {
+    try {
+      if (claimed.contains(name)) step(name);
+    } catch (const DiskError&) {
+      if (!for_backup || is_readable(claimed, name)) throw;
+    }
+  };
+  const auto copy = [&](const std::string& name) { replace_by_copy(claimed, name); };
+
+  const CommitNumber noted = noted_file(claimed);
+  std::optional<std::string> end;
+  with(archive_end_name,
+       [&](const std::string& name) { end = PrivateFile(claimed, name, O_RDONLY).read(); });
+  with(archive_tail_name, copy);
+  const std::vector<CommitNumber> files = archived_files(claimed);
+  for (const CommitNumber file : files | std::views::reverse | std::views::take(2)) {
+    if (file >= noted) with(archive_file_name(file), copy);
+  }
+  if (end) replace_file(claimed, archive_end_name, *end);
 }
 
 }  // namespace
 
-Directory claim_archive(const Directory& folder, Term term) {
-  const std::string own = fmt::format("{}{:020}-{:020}", reign_prefix, term.founding, term.number);
-  std::ignore = folder.make_child(own);
-  Directory claimed = folder.through(own);
+ArchiveFence::ArchiveFence(Term term)
+    : own_(fmt::format("{}{:020}-{:020}", reign_prefix, term.founding, term.number)) {}
+
+// If this is cut short, its own folder makes the next primary evict in its place.
+Directory ArchiveFence::claim(const Directory& folder, bool for_backup) {
+  must_evict_ |= !folder_ && folder.contains(own_);
+  folder_ = folder;
+  std::ignore = folder.make_child(own_);
+  Directory claimed = folder.through(own_);
   for (const std::string& name : folder.list()) {
     if (name.ends_with(draft_of(".log"))) claimed.remove(name);  // From an eviction that failed.
-    if (!name.starts_with(reign_prefix) || name == own) continue;
-    folder.remove_child(std::min(name, own));
-    if (name > own) throw Error(fmt::format("a later primary has {}", folder.path().string()));
+    if (!name.starts_with(reign_prefix) || name == own_) continue;
+    if (name > own_ && !name.starts_with(own_)) {
+      throw Error(fmt::format("a later primary has {}", folder.path().string()));
+    }
+    must_evict_ |= !name.ends_with(left_suffix);
+    folder.remove_child(name);
   }
+  if (must_evict_ || has_writer(claimed)) evict_writer(claimed, for_backup);
+  must_evict_ = false;
   return claimed;
+}
+
+void ArchiveFence::leave() const {
+  if (folder_ && folder_->contains(own_)) folder_->rename(own_, own_ + left_suffix);
 }
 
 bool has_writer(const Directory& folder) {
@@ -37,16 +92,10 @@ bool has_writer(const Directory& folder) {
          PrivateFile(folder, archive_end_name, O_RDONLY).locked_elsewhere();
 }
 
-// The end is read first, so that the copies have all that it speaks of. It is replaced last, so
-// that its lock still tells of the writer if this is cut short.
-void evict_writer(const Directory& claimed) {
-  const auto noted = SlotFile::read<ArchiveEnd>(claimed, archive_end_name).value_or(ArchiveEnd{});
-  const std::string end = PrivateFile(claimed, archive_end_name, O_RDONLY).read();
-  replace_by_copy(claimed, archive_tail_name);
-  for (const CommitNumber file : archived_files(claimed)) {
-    if (file >= noted.file_after) replace_by_copy(claimed, archive_file_name(file));
-  }
-  replace_file(claimed, archive_end_name, end);
+void replace_by_copy(const Directory& folder, const std::string& name) {
+  const PrivateFile old(folder, name, O_RDONLY);
+  replace_file(folder, name,
+               [&](const PrivateFile& copy) { copy_range(old, 0, old.size(), copy, 0); });
 }
 
 }  // namespace strake

@@ -2,19 +2,36 @@
 #include "store/directory.hpp"
 #include "store/log_position.hpp"
 
-// How one history's folder passes from each primary of a cluster to the next. The earlier one may
-// be frozen at any point, and wake at any time.
-//
-// 1. Each primary makes an empty folder there, named after its term, and reaches every name through
-//    that. Its successor removes it, so the earlier one can open, make or remove nothing more.
-// 2. If the earlier one still has files open, its successor puts copies in their place.
 namespace strake {
 
-// Gives the folder as this primary must use it. Throws Error if a later one has it.
-[[nodiscard]] Directory claim_archive(const Directory& folder, Term term);
-// Whether a writer has files open there.
+// How one history's folder passes from each primary of a cluster to the next. The earlier one may
+// be frozen at any point, and wake at any time. It may have lost its locks, and have names cached.
+//
+// 1. Each primary makes a folder there, named after its term, and changes every name through that.
+//    Its successor removes it, so the earlier one can open, make or remove nothing more.
+// 2. Unless the earlier one has said that it has left, its successor puts copies in the place of
+//    the files that it may have open.
+//
+// Calls throw Error.
+class ArchiveFence {
+ public:
+  explicit ArchiveFence(Term term);
+
+  // Gives the folder as this primary must use it. Throws if a later one has it. `for_backup` lets
+  // it leave a file that cannot be read, which the writer will then pass.
+  [[nodiscard]] Directory claim(const Directory& folder, bool for_backup = false);
+  // Says that all this primary's writes are forced, and that it will make no more.
+  void leave() const;
+
+ private:
+  std::string own_;
+  std::optional<Directory> folder_;  // Once it has tried to claim one.
+  bool must_evict_ = false;
+};
+
+// Whether a writer has files open there. If not, one may have lost its lock.
 [[nodiscard]] bool has_writer(const Directory& folder);
-// Nothing that such a writer does counts from now on.
-void evict_writer(const Directory& claimed);
+// No write to the file as it was counts from now on.
+void replace_by_copy(const Directory& folder, const std::string& name);
 
 }  // namespace strake

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <strake/text.hpp>
 
+#include "archive/fence.hpp"
 #include "base/check.hpp"
 
 namespace strake {
@@ -49,7 +50,7 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
   const std::vector<CommitNumber> files = archived_files(folder_);
   for (const CommitNumber after : std::views::reverse(files)) {
     try {
-      if (resume(after)) break;
+      if (for_backup ? resume_or_its_copy(after) : resume(after)) break;
     } catch (const DiskError&) {
       if (!for_backup || can_be_mended(after)) throw;
       resume_unread(after);
@@ -115,7 +116,7 @@ bool ArchiveWriter::resume(CommitNumber after) {
   }
 
   // After a failed force the kernel still gives the bytes back, and no later force writes them. A
-  // file that the end has not reached is in doubt only until it has a commit.
+  // file that the end has not reached is in doubt only until it has a commit: see note_resumed().
   if (after == end_.file_after && end_.file_size > 0) {
     const std::uint64_t forced = end_.forced.value_or(RecordPoint{end_.file_size}).offset;
     copy_range(file, forced, whole.offset, file, forced);
@@ -134,7 +135,19 @@ bool ArchiveWriter::resume(CommitNumber after) {
   appendable_ = headed && of_this_format && !blank_file_;
   epoch_ = through.epoch;
   accounts_ = accounts;
+  resumed_unnoted_ = headed && after >= end_.file_after;
   return true;
+}
+
+// A file that can be read but never written gives way to a copy.
+bool ArchiveWriter::resume_or_its_copy(CommitNumber after) {
+  try {
+    return resume(after);
+  } catch (const DiskError&) {
+    if (!can_be_mended(after)) throw;
+  }
+  replace_by_copy(folder_, archive_file_name(after));
+  return resume(after);
 }
 
 // Gives the file what a power cut or a failed write may have kept from it. It reads none of it.
@@ -272,6 +285,7 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, const std::function<void()
   if (!by_tail) await_log();
   if (!start) return;
   if (!continues) begin_file(*start, excerpt);
+  note_resumed();
 
   const RecordPoint before = file_->end();
   if (by_tail) file_->hold(*by_tail);
@@ -393,6 +407,7 @@ void ArchiveWriter::begin_file(CommitNumber start, const LogExcerpt& excerpt) {
   check(!file_ || after > file_after_, "no file of the archive is begun twice");
   if (file_) {
     // A sealed file that the end does not name says that a later one has been lost.
+    note_resumed();
     end_file_.force();
     // One of format 1 ends within a block, which a seal could tear.
     if (file_->end().offset % block_size == 0) file_->seal();
@@ -460,6 +475,14 @@ void ArchiveWriter::require_in_place() const {
   }
   throw DiskError(
       fmt::format("{} was removed, moved or changed while in use", file_->file().path().string()));
+}
+
+// A file gets no commit and no seal until the end durably names it. An earlier writer may have
+// stopped before that, and what can be read of the end may never have been forced.
+void ArchiveWriter::note_resumed() {
+  if (!std::exchange(resumed_unnoted_, false)) return;
+  note_end();
+  force_end();
 }
 
 void ArchiveWriter::note_end() {

@@ -66,6 +66,7 @@ class ArchiveWriter {
 
  private:
   [[nodiscard]] bool resume(CommitNumber after);
+  [[nodiscard]] bool resume_or_its_copy(CommitNumber after);
   [[nodiscard]] SpareFrames mend_from_tail(CommitNumber after) const;
   [[nodiscard]] std::uint64_t end_of_own_commits(const SpareFrames& tail) const;
   void resume_unread(CommitNumber after);
@@ -88,6 +89,7 @@ class ArchiveWriter {
   void pad();
   void force_file();
   void require_in_place() const;
+  void note_resumed();
   void note_end();
   void force_end();
   void settle();
@@ -111,6 +113,7 @@ class ArchiveWriter {
   CommitNumber file_after_ = 0;
   CommitNumber file_start_ = 0;    // The commit before its first.
   std::uint64_t unread_size_ = 0;  // What the next header says of a file that was passed unread.
+  bool resumed_unnoted_ = false;
   bool appendable_ = false;
   bool current_ = false;
   bool following_ = false;  // The file has the log's last group, and all parts that are unfinished.

@@ -5,7 +5,6 @@
 #include <fmt/core.h>
 #include <strake/errors.hpp>
 
-#include "archive/fence.hpp"
 #include "archive/link.hpp"
 #include "base/priority.hpp"
 #include "folder/errors.hpp"
@@ -98,6 +97,7 @@ bool Archiver::try_to_catch_up(bool last) {
       if (gate_.backup() && !surveying && !last) break;
     }
     if (last) writer_->close();
+    if (last && fence_) fence_->leave();
     return true;
   } catch (const ForeignArchive&) {
     throw;
@@ -204,9 +204,8 @@ Directory Archiver::take_over(const Directory& folder) {
   for (int look = 0; look < most_looks && has_writer(folder); ++look) {
     std::ignore = gate_.wait_for_work(interval / most_looks, /*eager=*/false);
   }
-  Directory claimed = claim_archive(folder, *setup_.reign);
-  if (has_writer(claimed)) evict_writer(claimed);
-  return claimed;
+  if (!fence_) fence_.emplace(*setup_.reign);
+  return fence_->claim(folder, /*for_backup=*/gate_.announced() > afresh_for_);
 }
 
 // It must be recorded before this run writes to the archive, which then no longer shows it.

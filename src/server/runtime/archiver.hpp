@@ -1,6 +1,7 @@
 #pragma once
 #include <thread>
 
+#include "archive/fence.hpp"
 #include "archive/passed_files.hpp"
 #include "archive/state.hpp"
 #include "archive/survey.hpp"
@@ -67,6 +68,7 @@ class Archiver {
   bool linked_ = false;
   bool found_empty_ = false;  // Where it had files.
 
+  std::optional<ArchiveFence> fence_;
   std::optional<ArchiveWriter> writer_;
   std::optional<ArchiveSurvey> survey_;
   PassedFileWatch passed_{setup_.slow_work};

@@ -84,6 +84,9 @@ Directory Directory::make_child(const std::string& name) const {
 }
 
 void Directory::remove_child(const std::string& name) const {
+  if (const auto child = find_child(name)) {
+    for (const std::string& file : child->list()) child->remove(file);
+  }
   if (unlinkat(descriptor(), name.c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT) {
     throw_disk_error("remove", path_ / name);
   }
@@ -91,7 +94,7 @@ void Directory::remove_child(const std::string& name) const {
 
 Directory Directory::through(const std::string& child) const {
   Directory same = *this;
-  same.detour_ = child + "/../";
+  same.passage_ = child + "/";
   return same;
 }
 
@@ -138,9 +141,22 @@ bool Directory::contains(const std::string& name) const {
 }
 
 Descriptor Directory::try_open(const std::string& name, int flags) const {
+  if (passage_.empty() || (flags & O_ACCMODE) == O_RDONLY) return open_directly(name, flags);
+  if ((flags & O_CREAT) != 0 && !contains(name)) {
+    Descriptor made = open_directly(passage_ + name, flags);
+    return made && rename_directly(passage_ + name, name) ? std::move(made) : Descriptor();
+  }
+  Descriptor opened = open_directly(name, (flags & O_EXCL) != 0 ? flags : flags & ~O_CREAT);
+  if (!opened) return opened;
+  // The child is shown to exist afterwards, so it did when the file was opened.
+  if (!open_directly(passage_ + name, O_WRONLY | O_CREAT)) return Descriptor();
+  return unlinkat(descriptor(), (passage_ + name).c_str(), 0) == 0 ? std::move(opened)
+                                                                   : Descriptor();
+}
+
+Descriptor Directory::open_directly(const std::string& name, int flags) const {
   const auto open_with = [&](int how) {
-    return Descriptor(
-        openat(descriptor(), (detour_ + name).c_str(), how | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    return Descriptor(openat(descriptor(), name.c_str(), how | O_CLOEXEC, S_IRUSR | S_IWUSR));
   };
   if ((flags & O_CREAT) == 0 || geteuid() != 0) return open_with(flags);
   // Only a file that is made here is given away.
@@ -165,8 +181,16 @@ bool Directory::give_to_owner(int file) const {
   return owner.user == 0 || fchown(file, owner.user, owner.group) == 0;
 }
 
+bool Directory::rename_directly(const std::string& from, const std::string& to) const {
+  return renameat(descriptor(), from.c_str(), descriptor(), to.c_str()) == 0;
+}
+
+bool Directory::enter_passage(const std::string& name) const {
+  return passage_.empty() || rename_directly(name, passage_ + name);
+}
+
 bool Directory::try_rename(const std::string& from, const std::string& to) const {
-  if (renameat(descriptor(), (detour_ + from).c_str(), descriptor(), to.c_str()) == 0) return true;
+  if (enter_passage(from) && rename_directly(passage_ + from, to)) return true;
   if (!is_no_room(errno)) throw_disk_error("rename", path_ / from);
   return false;
 }
@@ -176,7 +200,7 @@ void Directory::rename(const std::string& from, const std::string& to) const {
 }
 
 bool Directory::remove(const std::string& name) const {
-  if (unlinkat(descriptor(), (detour_ + name).c_str(), 0) == 0) return true;
+  if (enter_passage(name) && unlinkat(descriptor(), (passage_ + name).c_str(), 0) == 0) return true;
   if (errno != ENOENT) throw_disk_error("remove", path_ / name);
   return false;
 }

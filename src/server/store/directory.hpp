@@ -55,9 +55,10 @@ class Directory {
   // Makes it if need be, for its owner alone. Its name is durable either way.
   [[nodiscard]] Directory make_child(const std::string& name) const;
   // Removes an empty one, if it is there.
-  void remove_child(const std::string& name) const;
-  // The same directory, in which files can be opened, renamed and removed only while `child`
-  // exists.
+  void remove_child(const std::string& name) const;  // With its files.
+  // The same directory, in which files can be made, opened for writing, renamed and removed only
+  // while `child` exists. Each of those puts a name into `child`, which a network file system must
+  // ask its server to do, whatever it has cached.
   [[nodiscard]] Directory through(const std::string& child) const;
   // The same directory, through a descriptor that shares no lock with this one.
   [[nodiscard]] Directory reopened() const;
@@ -100,12 +101,16 @@ class Directory {
                                                         std::filesystem::path path);
   [[nodiscard]] std::optional<Directory> find_below(const char* name,
                                                     std::filesystem::path path) const;
+  // These three set errno if they fail.
+  [[nodiscard]] Descriptor open_directly(const std::string& name, int flags) const;
+  [[nodiscard]] bool rename_directly(const std::string& from, const std::string& to) const;
+  [[nodiscard]] bool enter_passage(const std::string& name) const;
   [[nodiscard]] bool give_to_owner(int file) const;
 
   std::shared_ptr<const Descriptor> descriptor_;
   std::filesystem::path path_;
   std::optional<Owner> owner_;
-  std::string detour_;  // Comes before the names of those files.
+  std::string passage_;  // The child that through() named, and a slash.
 };
 
 }  // namespace strake

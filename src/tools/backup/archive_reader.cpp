@@ -107,6 +107,22 @@ ArchiveReader::ArchiveReader(Directory folder, std::uint64_t history)
   has_end_file_ = end_.has_value();
   files_ = archived_files(folder_);
   if (end_ && end_->file_size == 0) end_.reset();  // Nothing has been noted in it yet.
+  if (!has_end_file_ && !end_error_) salvage_tail();
+}
+
+// With no end to say how much of the tail counts, it takes all that carries the newest file on.
+void ArchiveReader::salvage_tail() {
+  if (files_.empty() || !folder_.contains(archive_tail_name)) return;
+  std::optional<ArchiveFileReader> reader;
+  try {
+    reader.emplace(folder_, history_, files_.back()).drop_leading_parts();
+    while (reader->next()) {
+    }
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): read() reports it, if it matters.
+  }
+  if (!reader || !reader->header()) return;
+  tail_ = read_tail(folder_, {.forced = reader->records().end(), .lags = true});
+  if (!tail_.bytes.empty()) last_certain_ = reader->through().number;
 }
 
 std::optional<ArchiveReader> ArchiveReader::open(const std::filesystem::path& archive,
@@ -344,9 +360,15 @@ void ArchiveReader::require_last_change(std::uint64_t revision) const {
 
 void ArchiveReader::require_end_file(CommitNumber reached) const {
   if (has_end_file_) return;
+  const std::string unsure =
+      reached > last_certain_.value_or(reached)
+          ? fmt::format(
+                ". Commits {} to {} are only in its tail, and may never have been confirmed",
+                *last_certain_ + 1, reached)
+          : "";
   throw Corrupt(fmt::format(
-      "{} is missing, so the archive may have been cut short after commit {}. Use a whole copy",
-      (folder_.path() / archive_end_name).string(), reached));
+      "{} is missing, so the archive may have been cut short after commit {}{}. Use a whole copy",
+      (folder_.path() / archive_end_name).string(), reached, unsure));
 }
 
 // The gap lies before the last of the files.
@@ -377,14 +399,17 @@ std::optional<ArchiveHeader> ArchiveReader::header(CommitNumber file) const {
 }
 
 SpareFrames ArchiveReader::tail_of(CommitNumber file) const {
-  return end_ && end_->file_after == file ? tail_ : SpareFrames{};
+  return file == (end_ ? end_->file_after : files_.back()) ? tail_ : SpareFrames{};
 }
 
 // In format 1 nothing says how far a file was forced, and the newest may end anywhere.
 bool ArchiveReader::is_torn_write(CommitNumber file, std::uint64_t offset) const {
   if (end_) return end_->is_torn_write(file, offset);
-  return file == files_.back() &&
-         ends_unwritten(PrivateFile(folder_, archive_file_name(file), O_RDONLY), offset);
+  if (file != files_.back()) return false;
+  const PrivateFile newest(folder_, archive_file_name(file), O_RDONLY);
+  // The end is blank until the first file's header has been forced, in a block without commits.
+  const bool only_header = has_end_file_ && files_.size() == 1 && newest.size() == block_size;
+  return only_header || ends_unwritten(newest, offset);
 }
 
 // The damage is in the first of the files. A writer that passed it unread could not cut off what

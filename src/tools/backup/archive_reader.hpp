@@ -51,6 +51,7 @@ class ArchiveReader {
   enum class Tolerate : std::uint8_t { nothing, damage_that_loses_nothing };
 
   ArchiveReader(Directory folder, std::uint64_t history);
+  void salvage_tail();
   [[nodiscard]] static std::span<const CommitNumber> files_from(
       CommitNumber commit, std::span<const CommitNumber> among);
   [[nodiscard]] std::span<const CommitNumber> files_after(
@@ -82,6 +83,7 @@ class ArchiveReader {
   std::uint64_t history_;
   std::optional<ArchiveEnd> end_;  // Read before the files are listed, as a server may be adding.
   SpareFrames tail_;
+  std::optional<CommitNumber> last_certain_;  // If the tail was salvaged: the last in a file.
   bool has_end_file_ = false;
   std::optional<std::string> end_error_;  // Why the disk would not give that file.
   std::vector<CommitNumber> files_;

@@ -56,6 +56,7 @@ FrailFolder::Names FrailFolder::names_in(const fs::path& folder) {
 bool FrailFolder::on_write(int descriptor, std::uint64_t offset, std::uint64_t size) {
   if (before && before({SimDisk::Operation::Kind::write, "archive"})) return false;
   Node& node = node_of(descriptor);
+  if (node.unwritable) return false;
   for (auto at = storage::round_down(offset); at < offset + size; at += block_size) {
     node.dirty.insert(at);
   }

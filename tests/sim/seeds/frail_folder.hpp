@@ -21,6 +21,8 @@ class FrailFolder {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   // Each name, size and block that was not forced is left old or new, and a block may be garbled.
   void cut_power();
+  // Every later write to that file fails, whatever its name.
+  void make_unwritable(const Descriptor& file) { node_of(file.get()).unwritable = true; }
 
   // Runs before each write and force. It may wait; true fails the operation.
   std::function<bool(const SimDisk::Operation&)> before;
@@ -35,6 +37,7 @@ class FrailFolder {
     PrivateFile file;  // Open, so that it outlasts its name and no other gets its number.
     std::string durable;
     std::set<std::uint64_t> dirty;  // The offsets of blocks.
+    bool unwritable = false;
   };
   using Names = std::map<std::string, Node*>;
 

@@ -19,9 +19,7 @@ struct Reigning {
                .epochs = std::move(epochs),
                .extents = {Extent{}},
                .replicated = true} {
-    const Directory claimed = claim_archive(folder, {1, source.epochs.size()});
-    if (has_writer(claimed)) evict_writer(claimed);
-    writer.emplace(claimed, source, /*file_bytes=*/6 * block_size);
+    writer.emplace(fence.claim(folder), source, /*file_bytes=*/6 * block_size);
     through = writer->through().value_or(0);
     writer->append({through});
     while (through < source.epochs.back().after) commit();
@@ -36,6 +34,7 @@ struct Reigning {
   }
 
   ArchiveSource source;
+  ArchiveFence fence{{1, source.epochs.size()}};
   std::optional<ArchiveWriter> writer;
   CommitNumber through = 0;  // The newest that is durable.
 };
@@ -59,7 +58,9 @@ struct SharedArchive {
   Directory folder = Directory(frail.path()).make_child(history_folder_name(shared_history));
 };
 
-TEST(ArchiveReigns, APrimaryThatFreezesAtAnyStepChangesNothingOnceItWakes) {
+// `around` is given the successor's takeover to run.
+void freeze_at_each_step(
+    const std::function<void(const Directory&, const std::function<void()>&)>& around) {
   for (int step = 1;; ++step) {
     SharedArchive archive(1);
     Reigning first(archive.folder, {{100}});
@@ -71,7 +72,7 @@ TEST(ArchiveReigns, APrimaryThatFreezesAtAnyStepChangesNothingOnceItWakes) {
     archive.frail.before = [&](const SimDisk::Operation& /*operation*/) {
       if (++steps != step) return false;
       const std::vector<Epoch> epochs{{100}, {101, 1}, {102, frozen ? frozen->through : 1}};
-      successor.emplace(archive.folder, epochs).commit();
+      around(archive.folder, [&] { successor.emplace(archive.folder, epochs).commit(); });
       left = archive.contents();
       return false;
     };
@@ -87,6 +88,41 @@ TEST(ArchiveReigns, APrimaryThatFreezesAtAnyStepChangesNothingOnceItWakes) {
     ASSERT_TRUE(archive.contents() == left) << step;
     successor->commit();
     ASSERT_EQ(archive.restorable(), successor->through) << step;
+  }
+}
+
+TEST(ArchiveReigns, APrimaryThatFreezesAtAnyStepChangesNothingOnceItWakes) {
+  freeze_at_each_step([](const Directory& /*folder*/, const auto& take_over) { take_over(); });
+}
+
+TEST(ArchiveReigns, NorDoesOneThatHasLostItsLock) {
+  freeze_at_each_step([](const Directory& folder, const auto& take_over) {
+    replace_by_copy(folder, archive_end_name);
+    take_over();
+  });
+}
+
+TEST(ArchiveReigns, NorDoesOneWhoseMachineStillKnowsItsFolderByName) {
+  std::optional<Directory> removed;
+  freeze_at_each_step([&](const Directory& folder, const auto& take_over) {
+    removed = folder.find_child(fmt::format(".reign-{:020}-{:020}", 1, 2)).value();
+    take_over();
+    std::filesystem::create_symlink(fmt::format("/proc/self/fd/{}", removed->descriptor()),
+                                    removed->path());
+  });
+}
+
+TEST(ArchiveReigns, OnlyTheFilesOfOneThatHasLeftAreNotCopied) {
+  for (const bool leaves : {false, true}) {
+    const SharedArchive archive(1);
+    {
+      Reigning first(archive.folder, {{100}});
+      first.writer->close();
+      if (leaves) first.fence.leave();
+    }
+    const PrivateFile file(archive.folder, archive_file_name(0), O_RDONLY);
+    const Reigning second(archive.folder, {{100}, {101}});
+    EXPECT_EQ(file.is_at(archive.folder), leaves);
   }
 }
 

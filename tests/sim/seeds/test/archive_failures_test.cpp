@@ -1,0 +1,112 @@
+// An archive whose disk fails once or twice, at any steps, while its writer begins files.
+#include <gtest/gtest.h>
+
+#include "archive/writer.hpp"
+#include "backup/archive_reader.hpp"
+#include "operations/excerpts.hpp"
+#include "sim/seeds/frail_folder.hpp"
+
+namespace strake::sim {
+namespace {
+
+struct FailingArchive {
+  explicit FailingArchive(std::uint64_t seed) : dice(seed) {}
+
+  void open(bool for_backup = false) {
+    writer.emplace(folder, source, /*file_bytes=*/1 << 30, for_backup);
+  }
+  // As the archiver does after a failure, and a server after a kill.
+  void retry(const std::function<void()>& step) {
+    for (;;) {
+      try {
+        if (!writer) open();
+        return step();
+      } catch (const DiskError&) {
+        writer.reset();
+        on_failure();
+      }
+    }
+  }
+  [[nodiscard]] CommitNumber restorable() const {
+    const auto reader = backup::ArchiveReader::open(frail.path(), source.history);
+    return reader ? reader->verify([](auto, auto) {}).second : 0;
+  }
+
+  Dice dice;
+  FrailFolder frail{dice};
+  ArchiveSource source{.history = 7, .epochs = {{100}}, .extents = {Extent{}}};
+  Directory folder = Directory(frail.path()).make_child(history_folder_name(source.history));
+  std::optional<ArchiveWriter> writer;
+  std::function<void()> on_failure = [] {};
+};
+
+// Runs `work` once for each pair of its disk operations, which fail.
+void fail_each_pair(const std::function<void(FailingArchive&)>& work) {
+  for (int first = 1, second = 2; !testing::Test::HasFailure(); ++second) {
+    SCOPED_TRACE(testing::Message() << "operations " << first << " and " << second);
+    FailingArchive archive(first * 100 + second);
+    archive.retry([&] { archive.writer->append(test::excerpt_after(0, 10)); });
+    int steps = 0;
+    archive.frail.before = [&](const auto&) { return ++steps == first || steps == second; };
+    EXPECT_NO_THROW(work(archive));
+    if (steps < first) return;
+    if (steps < second) second = ++first;
+  }
+}
+
+TEST(ArchiveFailures, NoTwoLeaveAHoleThatAPowerCutShows) {
+  fail_each_pair([](FailingArchive& archive) {
+    try {
+      std::ignore = archive.writer->begin_afresh({1});
+    } catch (const DiskError&) {
+      archive.writer.reset();  // The server dies, and the backup with it.
+    }
+    archive.retry([&] { archive.writer->append(test::excerpt_after(1, 50'000)); });
+    archive.retry([&] { archive.writer->append(test::excerpt_after(2, 10)); });
+    archive.writer.reset();
+    archive.frail.cut_power();
+    EXPECT_EQ(archive.restorable(), 3);
+  });
+}
+
+TEST(ArchiveFailures, NoTwoMakeARestoreAskForAFileThatNeverWas) {
+  fail_each_pair([](FailingArchive& archive) {
+    archive.on_failure = [&] { EXPECT_EQ(archive.restorable(), 1); };
+    archive.retry([&] { std::ignore = archive.writer->begin_afresh({1}); });
+  });
+}
+
+TEST(ArchiveFailures, ABackupGetsPastAFileThatCanNeverBeWrittenAndLosesNoneOfIt) {
+  FailingArchive archive(1);
+  archive.open();
+  archive.writer->append({});
+  archive.writer->use_tail(64 * block_size);
+  archive.writer->append(test::excerpt_after(0, 50'000));
+  archive.writer.reset();
+  archive.frail.make_unwritable(archive.folder.open(archive_file_name(0), O_RDONLY));
+  EXPECT_THROW(archive.open(), DiskError);
+
+  archive.open(/*for_backup=*/true);
+  ASSERT_TRUE(archive.writer->begin_afresh({1}));
+  archive.writer->append(test::excerpt_after(1, 10));
+  archive.writer.reset();
+  archive.frail.cut_power();
+  EXPECT_EQ(archive.restorable(), 2);
+}
+
+TEST(ArchiveFailures, APowerCutThatTearsTheFirstHeaderIsNoDamage) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    FailingArchive archive(seed);
+    archive.open();
+    archive.frail.before = [](const SimDisk::Operation& operation) {
+      return operation.kind == SimDisk::Operation::Kind::force;
+    };
+    EXPECT_THROW(archive.writer->append({}), DiskError);
+    archive.writer.reset();
+    archive.frail.cut_power();
+    EXPECT_EQ(archive.restorable(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace strake::sim
