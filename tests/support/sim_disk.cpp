@@ -185,6 +185,18 @@ std::unique_ptr<SimDisk> SimDisk::copy(const std::set<std::string>& linked) cons
   return made;
 }
 
+void SimDisk::roll_back(const std::string& folder, const SimDisk& earlier) {
+  const auto snapshot = earlier.clone();
+  snapshot->crash();
+  crash();
+  const std::lock_guard lock(mutex_);
+  const auto is_inside = [&](const auto& entry) { return entry.first.starts_with(folder + '/'); };
+  std::erase_if(names_, is_inside);
+  std::erase_if(snapshot->names_, std::not_fn(is_inside));
+  names_.merge(snapshot->names_);
+  forced_names_ = names_;
+}
+
 void SimDisk::make_unreadable(const std::string& name, std::uint64_t offset) {
   const std::lock_guard lock(mutex_);
   names_.at(name)->unreadable.insert(offset / block_size * block_size);

@@ -46,6 +46,9 @@ class SimDisk final : public Disk {
   [[nodiscard]] std::unique_ptr<SimDisk> clone() const;
   // What `cp -a` makes of it. The folders that are `linked` stay the very same ones.
   [[nodiscard]] std::unique_ptr<SimDisk> copy(const std::set<std::string>& linked = {}) const;
+  // Gives a folder all that it had on a clone, as when a volume is put back to a snapshot. It cuts
+  // the power first.
+  void roll_back(const std::string& folder, const SimDisk& earlier);
   // Of the whole disk, or of one folder, as if that had a disk of its own too.
   void set_capacity(std::uint64_t bytes, const std::string& folder = "");
   [[nodiscard]] std::uint64_t used_bytes(const std::string& folder = "") const;

@@ -4,6 +4,7 @@
 
 #include "store/log/reader.hpp"
 #include "store/ownership.hpp"
+#include "store/pairing.hpp"
 
 namespace strake::storage {
 namespace {
@@ -92,7 +93,9 @@ void apply_recovered(Group& group, const Segments& segments, Contents& contents)
 
 Replayed recover(Disk& disk, const Root& root, Segments& segments, Checkpoints& checkpoints,
                  Contents& contents, std::uint64_t room, std::optional<AsMember> member) {
-  if (examine_ownership(disk, root, member)) Store::adopt(disk, std::nullopt);
+  const bool copied = examine_ownership(disk, root, member);
+  require_paired(disk, member.has_value());
+  if (copied) Store::adopt(disk, std::nullopt);
   LogReader reader(segments, root.identity, root.replay.resume);
   Replayed found = replay(disk, root, segments, reader, checkpoints, contents, room, member);
   if (!member) require_not_halted(disk, root, contents.ledger.term().record);

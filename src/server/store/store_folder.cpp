@@ -1,11 +1,53 @@
 #include <fmt/format.h>
 
+#include "store/pairing.hpp"
 #include "store/store_state.hpp"
 #include "store/verify_pages.hpp"
 
 namespace strake {
 
 using namespace storage;
+
+namespace {
+
+// The parts of a store that is only read.
+struct ClosedStore {
+  explicit ClosedStore(Disk& its_disk) : disk(its_disk) {}
+
+  CommitNumber verify(const OnProgress& progress, std::size_t threads) {
+    replay_all(disk, root, segments, checkpoints, contents);
+    contents.ledger.receipts().verify_blocks();
+    verify_pages(contents, threads, progress);
+    return contents.last_commit();
+  }
+
+  Disk& disk;
+  Root root = read_root(disk);
+  Segments segments{disk, root.identity, root.replay.resume.address};
+  Contents contents{disk, root, segments, StoreOptions{}.memory_bytes};
+  Checkpoints checkpoints{disk, root, contents.index, contents.file, contents.ledger};
+};
+
+// For folders that are no pair.
+void require_every_page(Disk& disk) {
+  try {
+    ClosedStore(disk).verify([](auto /*done*/, auto /*all*/) {}, 1);
+  } catch (const Corrupt&) {
+    require_paired(disk, /*member=*/false);
+  }
+}
+
+// An old page file may be shorter than the checkpoint's.
+void lengthen_page_file(Disk& disk) {
+  ClosedStore store(disk);
+  try {
+    std::ignore = store.checkpoints.load();
+  } catch (const Corrupt&) {  // The next start reports any other damage.
+    if (!store.contents.file.lengthen()) report_no_room(disk, PageFile::folder);
+  }
+}
+
+}  // namespace
 
 void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options,
                    const std::optional<Accounts>& accounts) {
@@ -46,6 +88,8 @@ void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& option
 void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
   require_adoptable(disk);
   const Root found = read_root(disk);
+  const bool paired = is_paired(disk);
+  if (!paired) new_history ? lengthen_page_file(disk) : require_every_page(disk);
   // Whatever copied the files may have left them in memory.
   for (const char* folder : store_folders) {
     if (holds_nothing(disk, folder)) continue;
@@ -65,20 +109,18 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
     write_root(*file, root);
   }
   const std::uint64_t log_end = new_history ? 0 : marked_log_end(disk, found.parts_marked);
-  if (is_original(disk, found.parts_marked) || mark_parts(disk, log_end)) return;
-  if (new_history) write_root(*file, found);
-  report_no_room(disk, state_folder);
+  if (!is_original(disk, found.parts_marked) && !mark_parts(disk, log_end)) {
+    if (new_history) write_root(*file, found);
+    report_no_room(disk, state_folder);
+  }
+  if (!paired) pair_anew(disk);
 }
 
 CommitNumber Store::verify(Disk& disk, const OnProgress& progress, std::size_t threads) {
-  const Root root = read_root(disk);
-  Segments segments(disk, root.identity, root.replay.resume.address);
-  Contents contents(disk, root, segments, StoreOptions{}.memory_bytes);
-  Checkpoints checkpoints(disk, root, contents.index, contents.file, contents.ledger);
-  replay_all(disk, root, segments, checkpoints, contents);
-  contents.ledger.receipts().verify_blocks();
-  verify_pages(contents, threads, progress);
-  return contents.last_commit();
+  ClosedStore store(disk);
+  // A copy has yet to be adopted, which pairs it if it passes.
+  if (is_original(disk, store.root.parts_marked)) require_paired(disk, store.root.member);
+  return store.verify(progress, threads);
 }
 
 }  // namespace strake

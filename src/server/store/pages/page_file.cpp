@@ -52,10 +52,21 @@ PageFile::PageFile(Disk& disk, const Identity& identity, std::uint64_t memory_by
 
 void PageFile::restore(Location location) {
   if (location.size() == 0) return;
-  if (location.end() > size_found_) {
+  size_needed_ = std::max(size_needed_, round_up(location.end(), identity_.slab_bytes));
+  if (location.end() <= size_found_) slabs_.restore(location);
+}
+
+void PageFile::finish_restoring() {
+  if (size_needed_ > size_found_) {
     storage::report_damage(disk_, name, file_->size(), "it ends before its last page");
   }
-  slabs_.restore(location);
+  slabs_.finish_restoring();
+}
+
+bool PageFile::lengthen() {
+  if (!file_->reserve(size_needed_)) return false;
+  file_->force();
+  return true;
 }
 
 std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> addresses,

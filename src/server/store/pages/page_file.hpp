@@ -38,8 +38,13 @@ class PageFile {
   PageFile(Disk& disk, const Identity& identity, std::uint64_t memory_bytes);
   [[nodiscard]] Slabs& slabs() { return slabs_; }
   [[nodiscard]] const Slabs& slabs() const { return slabs_; }
-  // During recovery: counts an image of the checkpoint. Throws Corrupt if the file is too short.
+  // During recovery: counts each image of the checkpoint. The second throws Corrupt if the file is
+  // too short for them.
   void restore(Location location);
+  void finish_restoring();
+  // Then adds zeros, so that the missing images are merely damaged at the next recovery. Says
+  // whether there was room.
+  [[nodiscard]] bool lengthen();
   // Makes the images durable, and the file's size.
   void force();
 
@@ -87,6 +92,7 @@ class PageFile {
   const Identity identity_;
   const std::unique_ptr<File> file_;
   const std::uint64_t size_found_;
+  std::uint64_t size_needed_ = 0;
   Slabs slabs_;
   ReadDelay read_delay_;
   SlowFailures slow_failures_;

@@ -2,6 +2,7 @@
 
 #include "store/ballast.hpp"
 #include "store/ownership.hpp"
+#include "store/pairing.hpp"
 #include "store/state/journal.hpp"
 
 namespace strake {
@@ -84,6 +85,7 @@ bool CopySink::finish(Bytes encoded_root) {
   }
   root.parts_marked = true;
   if (!mark_parts(disk_)) return false;  // That forces each folder.
+  renew_pair(disk_);
 
   auto file = disk_.open(unfinished_root);
   if (!file) file = disk_.create(unfinished_root);

@@ -1,6 +1,7 @@
 #include "store/state/checkpoints.hpp"
 
 #include "base/probe.hpp"
+#include "store/pairing.hpp"
 
 namespace strake::storage {
 namespace {
@@ -89,7 +90,7 @@ CommitNumber Checkpoints::load() {
     for (const std::uint64_t place : image.version.places) file_.restore(Location(place));
   }
   index_.settle_kept([&](Location place) { file_.restore(place); });
-  file_.slabs().finish_restoring();
+  file_.finish_restoring();
   return newest;
 }
 
@@ -113,6 +114,7 @@ void Checkpoints::confirm(std::uint64_t log_end, bool parts_marked, bool member)
   // The copies may differ, or one be unforced, and the files that the older needs are about to go.
   repair_root(*open_existing(disk_, root_name), root());
   file_.force();  // The last run may have died between growing it and forcing it.
+  confirm_pair(disk_);
   retire_other_journals(disk_, root());
   ledger_.receipts().remove_strays();
   is_in_log_folder_ = is_relocated(journal_file());
@@ -188,6 +190,7 @@ bool Checkpoints::write_either(const ReplayPoint& replay, const LogWriter& log, 
     if (!whole) return false;
   }
   file_.force();  // After the rows are copied, so that it covers every image that they name.
+  renew_pair(disk_);
   ++next.checkpoints;
   next.replay = replay;
   next.term = ledger_.term();

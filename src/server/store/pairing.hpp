@@ -1,0 +1,23 @@
+#pragma once
+#include "store/disk.hpp"
+
+// Ties `pages` to the checkpoint in `state`, since either may be a volume that comes back as it
+// once was. Each holds an empty file whose name has two random numbers, and the two are a pair if
+// `pages` has the number that `state` has. A missing file counts as zeros.
+//
+// 1. Once the page file is forced for a checkpoint, `pages` takes a new number beside the present
+//    one. Then `state` takes it, and only then is the root written. So no earlier `pages` fits.
+// 2. `pages` gives up the former number before any slab is reused. So no earlier `state` fits.
+namespace strake::storage {
+
+[[nodiscard]] bool is_paired(Disk& disk);
+// Throws Corrupt if not. The error says what to do, unless it is for a member of a cluster.
+void require_paired(Disk& disk, bool member);
+// Durably takes those steps, as far as there is room for names. A crash leaves a pair.
+void renew_pair(Disk& disk);
+// For a start: makes the names that it found durable, or gives the folders their first.
+void confirm_pair(Disk& disk);
+// Makes a pair of two folders that are none.
+void pair_anew(Disk& disk);
+
+}  // namespace strake::storage
