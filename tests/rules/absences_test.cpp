@@ -1,4 +1,6 @@
 // A key's absence stays locked while its leaf splits, and no split waits for that lock.
+#include "model/bucket.hpp"
+#include "rules/raw_client.hpp"
 #include "rules/traffic_stage.hpp"
 
 namespace strake::sim {
@@ -137,6 +139,34 @@ TEST_F(K2, ANeighbourOfTheKeyIsFree) {
   split();
   b.db.update([&](Transaction& other) { other.bind(index, key(63), q); });
   EXPECT_NO_THROW(txn.commit());
+}
+
+// The drop stands for a wide one, which has come to certify the root and not yet the leaf.
+TEST_F(K2, AKeyIsNotForgottenWhenItsTradeMeetsADropThatFails) {
+  const auto root = static_cast<PageId>(index);
+  RawClient reader(world, "reader");
+  reader.ask(protocol::Ping{},
+             {.begun = {{.key = 1}},
+              .progress = {{.key = 1, .read = {{root, ObjectSet(tree::existence_serial)}}}}});
+  RawClient dropper(world, "dropper");
+  RedoBuilder drop;
+  drop.erase(object_id(root, tree::existence_serial));
+  dropper.send(protocol::Commit{1, 1, drop.finish()}, {.begun = {{.key = 1}}});
+  pass(settings.longest_patience / 9);
+
+  Transaction txn = relying_on_absence_of(61);
+  auto splitting = b.start([&] { split(); });
+  pass(settings.longest_patience / 9);
+  dropper.send(protocol::Goodbye{});
+  pass(moment);
+  const auto go_on = [&] {
+    std::ignore = txn.lookup(index, key(63));
+    splitting.get();
+    pass(settings.longest_patience / 2);
+    b.db.update([&](Transaction& rival) { rival.bind(index, key(61), q); });
+    txn.commit();
+  };
+  EXPECT_THROW(go_on(), Conflict);
 }
 
 }  // namespace

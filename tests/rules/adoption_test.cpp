@@ -1,5 +1,6 @@
 // create_at under an id that a connection has yet to use, or has used without committing.
 #include "engine/work.hpp"
+#include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -108,6 +109,56 @@ TEST_F(S7, E60AnAdoptionThatWasAbortedIsInNobodysWay) {
   again.create_at(id, bytes_of("kept"));
   EXPECT_NO_THROW(again.commit());
   EXPECT_EQ(truth(id), "kept");
+}
+
+TEST_F(S7, AReservedIdThatWasFoundFreeStaysLockedAfterARollBack) {
+  for (const bool before : {true, false}) {
+    const ObjectId id = a.db.update([&](Transaction& tx) { return tx.reserve(file, 10); });
+    Transaction tx = a.db.begin();
+    set(tx, tx.create(file, {}), "it was free");
+    if (before) adopt(b, id);
+    const Savepoint point = tx.savepoint();
+    tx.create_at(id, {});
+    tx.roll_back(point);
+    if (!before) adopt(b, id);
+    EXPECT_THROW(tx.commit(), Conflict);
+  }
+}
+
+TEST_F(S7, AReservedIdThatWasFoundFreeIsNotThenFoundInUse) {
+  const ObjectId id = a.db.update([&](Transaction& tx) { return tx.reserve(file, 10); });
+  Transaction tx = a.db.begin();
+  const Savepoint point = tx.savepoint();
+  tx.create_at(id, {});
+  tx.roll_back(point);
+  adopt(b, id);
+  EXPECT_THROW(std::ignore = tx.find(id), Conflict);
+}
+
+TEST_F(S7, AReservedIdMayBeTriedAndThenCreatedOrLeft) {
+  for (const bool again : {true, false}) {
+    Transaction tx = a.db.begin();
+    const ObjectId id = tx.reserve(file, 10);
+    const Savepoint point = tx.savepoint();
+    tx.create_at(id, {});
+    tx.roll_back(point);
+    if (again) tx.create_at(id, {});
+    a.exchange();
+    tx.commit();
+    EXPECT_EQ(b.db.view([&](View& view) { return view.find(id).has_value(); }), again);
+  }
+}
+
+TEST_F(S7, AnAdoptionOnThePageOfCheckOutsLeavesACheckOutAlone) {
+  RawClient raw(world, "editor");
+  raw.ask(protocol::TakeSerials{extent_of(check_out_page)});
+  raw.ask(protocol::Ping{},
+          {.begun = {{.key = 1}},
+           .progress = {{.key = 1, .adopted = {{check_out_page, ObjectSet(0)}}}}});
+  const protocol::CheckOutTerms terms{.change =
+                                          protocol::TakeCheckOut{.number = 7, .objects = {{p, 1}}}};
+  EXPECT_EQ(cause_of(raw.ask(protocol::Commit{2, 1, {}, terms}, {.begun = {{.key = 2}}})),
+            std::nullopt);
 }
 
 class S7AtFullSize : public S7 {

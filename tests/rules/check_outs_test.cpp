@@ -119,6 +119,40 @@ TEST_F(CheckOutRules, AFileWhoseDropIsNotYetForcedIsNotFound) {
   EXPECT_THROW(taken.get(), NotFound);
 }
 
+// The server does not look up so many files, so a rerun reads them in the catalogue.
+TEST_F(CheckOutRules, AFileIsNeverBothCheckedOutAndDropped) {
+  std::vector<FileId> files(1100);
+  bo.update([&](Transaction& tx) {
+    for (int i = 0; FileId & one : files) one = tx.create_file(std::to_string(i++));
+  });
+  pass(10s);
+  for (std::size_t messages = 0;; ++messages) {
+    Actor tool(world, "tool");
+    tool.exchange();
+    tool.station.route.pass(to_server, messages);
+    auto taken =
+        tool.start([&] { return tool.db.check_out({}, std::span(files).subspan(messages)); });
+    pass(200ms);
+    try {
+      bo.update([&](Transaction& tx) { tx.drop_file(std::to_string(messages)); });
+    } catch (const Claimed&) {
+      tool.rejoin();
+      break;
+    }
+    tool.rejoin();
+    ASSERT_THROW(taken.get(), NotFound) << messages;
+  }
+  EXPECT_GT(counter("overrulings"), 0);
+}
+
+TEST_F(CheckOutRules, AnOverruledReaderCannotRequireOneThatBeganAfterItsState) {
+  Transaction tx = ana.begin();
+  EXPECT_EQ(get(tx, q), "0");
+  save(bo, q);
+  tx.require_check_out(ana.check_out(q));
+  EXPECT_THROW(tx.commit(), Conflict);
+}
+
 TEST_F(CheckOutRules, TheStatusListsThem) {
   bo.break_check_out(number);
   const nlohmann::json shown = status();

@@ -57,6 +57,8 @@ struct Footprint {
   std::vector<PageId> undisclosed_pages;
   std::vector<ObjectId> undisclosed_writes;
   std::vector<ObjectId> undisclosed_adoptions;
+  // Reserved ids that it has found free, with no lock, because it had heard of no adoption (S7).
+  HashMap<PageId, ObjectSet> presumed_free;
   Absences absences;
   std::vector<protocol::Trade> undisclosed_trades;
   std::span<const protocol::PageRequest> fetching;  // Locks that `holds` is yet to show.

@@ -160,6 +160,7 @@ class Session {
   void take_changes(const protocol::Notices& notices, protocol::MessageNumber seen, Time now);
   void take_snapshots(const protocol::Notices& notices);
   // K1: has each update that can give up its lock on these leaves' headers do so.
+  void take_adoptions(std::span<const protocol::PageObjects> adopted);
   void trade_headers(std::span<const PageId> leaves, protocol::MessageNumber seen);
   void take_pages(protocol::Pages& reply, Call& call, Time now);
   void note_busy_nodes(const protocol::Pages& reply, Time now);

@@ -83,6 +83,7 @@ bool Session::receive(ServerMessage message, Time now) {
   take_recalls(message.notices, now);
   take_changes(message.notices, message.seen, now);
   take_snapshots(message.notices);
+  take_adoptions(message.notices.adopted);
   trade_headers(message.notices.reshaping, message.seen);
   contested_.note(message.notices.contested, now);
   seen_ = message.seen;
@@ -151,6 +152,16 @@ void Session::take_snapshots(const Notices& notices) {
     loser->overruled = loss.failure;
     loser->snapshot = loss.snapshot;
     loser->locking = false;
+  }
+}
+
+void Session::take_adoptions(std::span<const PageObjects> adopted) {
+  for (const auto& [page, ids] : adopted) {
+    for (Footprint* update : open_) {
+      const ObjectSet* presumed = find_in(update->presumed_free, page);
+      const auto serial = presumed != nullptr ? presumed->overlap(ids) : std::nullopt;
+      if (serial) update->fail(lost_to_adoption(object_id(page, *serial)));
+    }
   }
 }
 

@@ -268,7 +268,7 @@ ObjectId Work::reserve(FileId file, std::size_t size) {
 std::optional<FileId> Work::take_reserved(ObjectId id) {
   const Lock lock = participant_.lock();
   const std::optional<FileId> file = writable().take_reserved(id);
-  if (file) taken_.push_back(id);
+  if (file) participant_.footprint().presumed_free[page_of(id)].add(serial_of(id));
   return file;
 }
 
@@ -290,6 +290,8 @@ void Work::adopt(ObjectId id) {
                              fmt::underlying(id)));
   }
   adopted_.insert(id);
+  if (ObjectSet* presumed = find_in(participant_.footprint().presumed_free, page_of(id)))
+    presumed->remove({serial_of(id), serial_of(id)});
   participant_.footprint().undisclosed_adoptions.push_back(id);
   participant_.note_news();
 }

@@ -142,8 +142,8 @@ class Work {
   [[nodiscard]] ObjectId place_near(ObjectId neighbour, std::size_t size);
   // One that may be used only through take_reserved() or adopt(), by any transaction.
   [[nodiscard]] ObjectId reserve(FileId file, std::size_t size);
-  // If this session reserved the id and knows of no use of it, makes it like one from place(), and
-  // gives its file. That needs no message: the commit fails if another has adopted it (S7).
+  // If this session reserved the id and knows of no use of it, presumes it free, and gives its
+  // file. That needs no message: the transaction fails if another has adopted it (S7).
   [[nodiscard]] std::optional<FileId> take_reserved(ObjectId id);
   // Call before put() under an id that the user chose, and that find() has found absent (S7).
   void adopt(ObjectId id);
@@ -201,6 +201,8 @@ class Work {
   [[nodiscard]] ObjectId take_id(Next next);
   // Fails the transaction if another has adopted an id that it took and used.
   void check_taken_ids() STRAKE_REQUIRES(client_mutex);
+  // Reads the ids that it presumed free and has not written. The server checks those that it has.
+  void lock_presumed_ids();
   void take_serials(Lock& lock, PageId page) STRAKE_REQUIRES(client_mutex);
   // Throws ClaimLost if the commit would overwrite another's change to an object of a lost claim.
   void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began)

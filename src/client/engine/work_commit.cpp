@@ -26,6 +26,12 @@ constexpr std::size_t parts_in_flight = 4;
   }
 }
 
+// It names every field, so that a new one cannot be overlooked.
+bool asks_nothing(const protocol::Commit& commit) {
+  const auto& [key, sequence, last_part, check_outs, revision] = commit;
+  return last_part.size() == 0 && !check_outs && !revision;
+}
+
 }  // namespace
 
 void Work::send_parts(Lock& lock, std::span<const Redo> parts) {
@@ -119,22 +125,41 @@ bool Work::send_commit(Lock& lock, protocol::Commit request,
   return call->reply.has_value();
 }
 
+void Work::lock_presumed_ids() {
+  std::vector<ObjectId> unwritten;
+  // No other thread changes them.
+  for (const auto& [page, serials] : participant_.footprint().presumed_free) {
+    for_each_id(page, serials, [&](ObjectId id) {
+      if (writes_.find(id) == nullptr) unwritten.push_back(id);
+    });
+  }
+  if (unwritten.empty()) return;
+  reader_.prefetch(unwritten, limits::page);
+  // If one is in use, the notice of its adoption has come too.
+  for (const ObjectId id : unwritten) std::ignore = reader_.find(id);
+}
+
 CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
   ran_to_end_ = true;
+  lock_presumed_ids();
   std::vector<Redo> parts = writes_.redo();
   Lock lock = participant_.lock();
   participant_.raise_failure();
   if (began) check_lost_claims(lock, parts, *began);
   Footprint& footprint = participant_.footprint();
-  // An overruled reader was a view after all. It commits only to make its id's outcome true.
-  if (footprint.overruled) participant_.start_afresh();
+  protocol::Commit request{{}, id_.sequence, parts.back(), check_out_terms_, revision_change_};
+  if (footprint.overruled) {
+    // It has lost its locks. If it was a view after all, it commits to make its id's outcome true.
+    if (parts.size() > 1 || !asks_nothing(request)) footprint.fail(*footprint.overruled);
+    participant_.raise_failure();
+    participant_.start_afresh();
+  }
+  request.key = footprint.key;
   footprint.undisclosed_writes.clear();  // The redo names them.
   send_parts(lock, std::span(parts).first(parts.size() - 1));
   check_taken_ids();
   check_adds(parts);
 
-  protocol::Commit request{footprint.key, id_.sequence, parts.back(), check_out_terms_,
-                           revision_change_};
   const auto call = std::make_shared<Call>(Call{.parts = std::move(parts)});
   // An id is in one commit at a time, so a verdict on it is a verdict on this one.
   if (id_given_) {
@@ -146,7 +171,7 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
     if (id_given_ && failure->cause != Cause::settled && client_.issued_now(id_)) {
       client_.current_->unused.insert(id_.sequence);
     }
-    if (footprint.overruled && !footprint.failure) {  // It has written nothing, as above.
+    if (footprint.overruled && !footprint.failure) {  // It may begin afresh, as above.
       lock.unlock();
       return commit();
     }

@@ -124,7 +124,9 @@ bool Adoptions::vet(const Session& session, Transaction& transaction) {
 }
 
 bool Adoptions::abort_if_it_writes(Transaction& transaction, const PageObjects& adopted) {
-  if (!std::ranges::binary_search(transaction.pages, adopted.page)) return false;
+  // A change of a check-out or a revision lists a page, but has no redo yet.
+  if (transaction.redo_bytes == 0 || !std::ranges::binary_search(transaction.pages, adopted.page))
+    return false;
   const auto last_page = [](const Redo& part) { return part.pages().back().page; };
   const Redo& part = *std::ranges::lower_bound(transaction.parts, adopted.page, {}, last_page);
   const auto redo = std::ranges::lower_bound(part.pages(), adopted.page, {}, &PageRedo::page);

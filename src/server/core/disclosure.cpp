@@ -86,10 +86,11 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
       last_reads = std::move(progress.read);
     } else {
       core.transactions.lock_reads(*transaction, progress.read, now);
-      for (const protocol::Trade& trade : progress.trades) {
-        core.transactions.trade(*transaction, trade, now);
-      }
-      lock_writes(exchange, *transaction, progress.written);
+      const auto survives = [&](const protocol::Trade& trade) {
+        return exchange.core.transactions.trade(*transaction, trade, exchange.now);
+      };
+      if (std::ranges::all_of(progress.trades, survives))
+        lock_writes(exchange, *transaction, progress.written);
     }
   }
   return last_reads;

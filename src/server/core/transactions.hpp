@@ -53,7 +53,7 @@ class Transactions {
   void stop_expecting(Transaction& transaction, Time now);
 
   // These two are in transactions_absences.cpp.
-  void trade(Transaction& transaction, const protocol::Trade& trade, Time now);
+  [[nodiscard]] bool trade(Transaction& transaction, const protocol::Trade& trade, Time now);
   // K2: gives whoever needs a key absent that the certifier adds a lock in its way. False if the
   // search goes on in a later turn.
   [[nodiscard]] bool guard_absences(Transaction& certifier, Time now);
@@ -158,6 +158,7 @@ class Transactions {
   [[nodiscard]] std::optional<Time> ask_to_trade(const Blocker& blocker, const Transaction& waiter,
                                                  Time now);
   [[nodiscard]] bool guard_absences(Transaction& certifier, const PageRedo& redo, Time now);
+  [[nodiscard]] bool lock_existence(Transaction& transaction, PageId root, Time now);
   void forget_absences(const Transaction& transaction);
   [[nodiscard]] bool is_of_a_tree(PageId page) const;
 

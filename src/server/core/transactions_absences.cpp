@@ -4,6 +4,9 @@
 // the header asks for a trade: the lock goes, and the keys are noted instead. A commit that then
 // adds such a key, on whatever page, first gives the update a lock on that bucket, and so meets it
 // as it would any reader.
+//
+// The client forgets the keys as it trades them, and hears no answer. So a trade is never declined:
+// either its keys are noted, or its update loses all its locks.
 #include <strake/errors.hpp>
 
 #include "base/probe.hpp"
@@ -49,14 +52,9 @@ std::optional<Time> Transactions::ask_to_trade(const Blocker& blocker, const Tra
   return std::min(next, until);
 }
 
-void Transactions::trade(Transaction& transaction, const protocol::Trade& trade, Time now) {
-  // A lock on the whole file may stand in for it, which keeps the keys absent too.
-  const Lock* held = transaction.lock_on(Granule::of(trade.leaf));
-  if (held == nullptr || !held->read.objects.contains(tree::header_serial)) return;
-  std::array existence{protocol::PageObjects{trade.root, ObjectSet(tree::existence_serial)}};
-  // N13: a trade must not take it past a certifier. It keeps the header, which does as well.
-  if (locks_.being_certified(transaction, trade.root, existence[0].objects)) return;
-  probe<"header traded">();
+bool Transactions::trade(Transaction& transaction, const protocol::Trade& trade, Time now) {
+  // Whoever destroys the tree writes this header too, but a damaged root may be cleared alone.
+  if (!trade.absent.empty() && !lock_existence(transaction, trade.root, now)) return false;
   for (const tree::KeyPrint key : trade.absent) {
     auto& holders = absences_[key];
     if (std::ranges::count(holders, &transaction) > 0) continue;
@@ -64,16 +62,33 @@ void Transactions::trade(Transaction& transaction, const protocol::Trade& trade,
     transaction.absences.push_back(key);
     transaction.pending.weight += absence_weight;
   }
-  // Whoever destroys the tree writes this header too, but a damaged root may be cleared alone.
-  if (!trade.absent.empty() && !locks_.overwritten(transaction, trade.root, existence[0].objects)) {
-    lock_reads(transaction, existence, now);
-  }
-  // Of the commits that have been searched, only this one can add the keys in unlocked buckets.
-  if (Locker* writer =
-          locks_.release_read(transaction, object_id(trade.leaf, tree::header_serial))) {
-    static_cast<Transaction*>(writer)->parts_searched = 0;
+  // A lock on the whole file may stand in for the header's.
+  const Lock* held = transaction.lock_on(Granule::of(trade.leaf));
+  if (held != nullptr && held->read.objects.contains(tree::header_serial)) {
+    probe<"header traded">();
+    // Of the commits that have been searched, only this one can add the keys in unlocked buckets.
+    if (Locker* writer =
+            locks_.release_read(transaction, object_id(trade.leaf, tree::header_serial))) {
+      static_cast<Transaction*>(writer)->parts_searched = 0;
+    }
   }
   recount(transaction);
+  return true;
+}
+
+// N13: like any read that is disclosed, this must not take it past a writer.
+bool Transactions::lock_existence(Transaction& transaction, PageId root, Time now) {
+  std::array existence{protocol::PageObjects{root, ObjectSet(tree::existence_serial)}};
+  if (locks_.being_certified(transaction, root, existence[0].objects) ||
+      locks_.overwritten(transaction, root, existence[0].objects)) {
+    make_view(
+        transaction,
+        {Cause::conflict, "an index that this transaction has read is being dropped; run it again"},
+        now);
+    return false;
+  }
+  lock_reads(transaction, existence, now);
+  return true;
 }
 
 bool Transactions::guard_absences(Transaction& certifier, Time now) {
