@@ -318,6 +318,7 @@ TEST_F(StoreDamage, S4AnyMissingOrShortenedFileBesidesTheLogIsNamed) {
   auto names = rig.disk.list("state");
   std::erase_if(names,
                 [](auto& name) { return name.starts_with("state/state-owner-"); });  // Empty.
+  std::erase_if(names, [](auto& name) { return name.starts_with("state/state-pair-"); });
   std::erase(names, "state/spare");  // It holds nothing.
   names.emplace_back("pages/images");
   ASSERT_GT(names.size(), 4);

@@ -102,8 +102,8 @@ TEST(StoreLedger, CommitNumbersLastADayAndVerdictsForEver) {
   EXPECT_EQ(rig.store->outcome(rig.id_of(1)).outcome, Outcome::committed);
   EXPECT_EQ(rig.store->outcome(rig.id_of(1)).commit, std::nullopt);
   EXPECT_EQ(rig.store->outcome(rig.id_of(900)).commit, 900);
-  EXPECT_EQ(rig.disk.list("state").size(), 4)
-      << "only the root, the journal, its spare and the mark are left";
+  EXPECT_EQ(rig.disk.list("state").size(), 5)
+      << "only the root, the journal, its spare, the mark and the pair's number are left";
 }
 
 TEST(StoreLedger, E58AVerdictOutlastsDamageToItsNumber) {

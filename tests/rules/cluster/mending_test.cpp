@@ -136,6 +136,7 @@ TEST_F(UnnoticedRot, IsRepairedFromTheStoreThatACopyIsAboutToReplace) {
   for (const Node* to : {&b, &c}) {
     intercept<cluster::PageCopies>(a, *to, [](const auto& /*copies*/) { return Fate::lose; });
   }
+  intercept<cluster::Copy>(a, c, [](const auto& /*copy*/) { return Fate::lose; });
   b.start();
   ASSERT_TRUE(soon([&] { return serves(a) && b.role() == cluster::Role::standby; }, 20s));
   pass(2s);
