@@ -67,6 +67,12 @@ bool is_sound(const Report* report) {
          report->trusted && report->in_sync && report->register_works && report->halted.empty();
 }
 
+// The primary may know better than the member's own report.
+bool stays_in_sync(const MemberStatus& member) {
+  return member.in_sync &&
+         (member.trouble == Trouble::none || member.trouble == Trouble::unreachable);
+}
+
 MemberStatus status_of(const Parts& parts, const Address& address, const Report& report, bool heard,
                        const Leadership* leadership, Time now) {
   const Name& name = address.name;
@@ -113,8 +119,9 @@ Status overview(const Parts& parts, const Report& self, const Leadership* leader
     status.members.back().lag_bytes = end - std::min(end, report.rank.length);
   }
   if (leader) status.heir = report_of(*leader).heir;
-  status.can_lose_one =
-      all_heard.size() == full_cluster && std::ranges::all_of(all_heard, is_sound);
+  status.can_lose_one = all_heard.size() == full_cluster &&
+                        std::ranges::all_of(all_heard, is_sound) &&
+                        std::ranges::all_of(status.members, stays_in_sync);
   status.waiting_for = obstacle(status, all_heard);
   return status;
 }

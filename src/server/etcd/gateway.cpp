@@ -18,6 +18,7 @@
 #include "base/codec.hpp"
 #include "base/mutex.hpp"
 #include "etcd/certificates.hpp"
+#include "net/call.hpp"
 #include "net/threads.hpp"
 
 namespace strake::etcd {
@@ -143,12 +144,9 @@ class Gateway::Client {
   }
 
   asio::awaitable<std::unique_ptr<Stream>> connect(const net::Address& member) {
-    tcp::resolver resolver(context_);
-    const auto found = co_await resolver.async_resolve(
-        member.host, std::to_string(member.port), tcp::resolver::numeric_service, use_awaitable);
-    auto stream = std::make_unique<Stream>(context_, tls_);
+    tcp::socket socket = co_await net::call(context_, member, time_for_a_reply);
+    auto stream = std::make_unique<Stream>(std::move(socket), tls_);
     stream->next_layer().expires_after(time_for_a_reply);
-    co_await stream->next_layer().async_connect(found, use_awaitable);
     stream->next_layer().socket().set_option(tcp::no_delay(true));
     co_await stream->async_handshake(Stream::client, use_awaitable);
     co_return stream;

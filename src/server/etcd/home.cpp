@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* home_prefix = "strake-etcd-";
 constexpr const char* link_name = "etcd";
+constexpr const char* key_name = "key.pem";
+constexpr std::uintmax_t most_log_bytes = 256 << 10;
 
 fs::path runtime_directory() {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
@@ -63,21 +65,33 @@ std::string peer_url(const cluster::Address& member) {
   return url_of(port_of(member, Port::etcd_peers));
 }
 
-Home::Home(cluster::Address member)
-    : member_(std::move(member)), path_(make_home()), lock_(try_lock(path_)) {}
+Home::Home(Directory database, cluster::Address member)
+    : database_(std::move(database)), member_(std::move(member)) {
+  make();
+}
 
 Home::~Home() {
   std::error_code left_for_the_next;
   fs::remove_all(path_, left_for_the_next);
 }
 
-void Home::link_from(const Directory& database) const {
-  unlinkat(database.descriptor(), link_name, 0);
-  // It is only for people, so a full disk may refuse it.
-  std::ignore = symlinkat(path_.c_str(), database.descriptor(), link_name);
+void Home::make() {
+  path_ = make_home();
+  lock_ = try_lock(path_);
+  unlinkat(database_.descriptor(), link_name, 0);
+  // It only leads an operator to the log and the certificates, so a full disk may refuse it.
+  std::ignore = symlinkat(path_.c_str(), database_.descriptor(), link_name);
 }
 
-Program Home::prepare(const Start& start) const {
+void Home::tend() const {
+  if (!fs::exists(path_ / key_name)) throw Error("its folder has been removed");
+  std::error_code no_log;
+  if (fs::file_size(log(), no_log) > most_log_bytes) fs::resize_file(log(), 0, no_log);
+}
+
+Program Home::prepare(const Start& start) {
+  // Under a new name, since another user may have taken the old one.
+  if (struct stat held{}; fstat(lock_.get(), &held) != 0 || held.st_nlink == 0) make();
   fs::remove_all(path_ / "data");
   fs::remove(log());
   const net::Address for_clients = port_of(member_, Port::etcd_clients);
@@ -88,15 +102,15 @@ Program Home::prepare(const Start& start) const {
   };
   const std::string authority = written("authority.pem", certificates.authority);
   const std::string own = written("certificate.pem", certificates.own);
-  const std::string key = written("key.pem", certificates.key);
+  const std::string key = written(key_name, certificates.key);
 
   std::vector<std::string> command = {
       "etcd",
       "--name=" + member_.name,
       "--data-dir=" + (path_ / "data").string(),
-      "--listen-client-urls=" + url_of(listening_for(for_clients)),
+      "--listen-client-urls=" + url_of(etcd_listening_for(for_clients)),
       "--advertise-client-urls=" + url_of(for_clients),
-      "--listen-peer-urls=" + url_of(listening_for(port_of(member_, Port::etcd_peers))),
+      "--listen-peer-urls=" + url_of(etcd_listening_for(port_of(member_, Port::etcd_peers))),
       "--initial-advertise-peer-urls=" + peer_url(member_),
       fmt::format("--initial-cluster={}", fmt::join(start.seats, ",")),
       fmt::format("--initial-cluster-state={}", start.founds ? "new" : "existing"),

@@ -16,13 +16,10 @@ void require_installed();
 class Home {
  public:
   // Also removes those that killed members have left.
-  explicit Home(cluster::Address member);
+  Home(Directory database, cluster::Address member);
   Home(const Home&) = delete;
   Home& operator=(const Home&) = delete;
   ~Home();
-
-  // As `etcd`, so that an operator can find the log and the certificates.
-  void link_from(const Directory& database) const;
 
   struct Start {
     std::string secret;              // Only voters with the same one can talk.
@@ -30,12 +27,18 @@ class Home {
     bool founds = false;             // A new cluster.
   };
   // Discards the last voter's data, and gives the program that runs the next.
-  [[nodiscard]] Program prepare(const Start& start) const;
+  [[nodiscard]] Program prepare(const Start& start);
+  // For now and then, while that runs. It keeps the log short. Throws if the voter's files have
+  // been removed, as logind does at a logout.
+  void tend() const;
   [[nodiscard]] std::filesystem::path log() const { return path_ / "etcd.log"; }
 
  private:
+  void make();
+
+  const Directory database_;
   const cluster::Address member_;
-  const std::filesystem::path path_;
+  std::filesystem::path path_;
   Descriptor lock_;
 };
 

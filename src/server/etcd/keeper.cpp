@@ -48,12 +48,19 @@ class Keeper::Run {
   }
 
  private:
+  Program program(const Home::Start& start) {
+    Program etcd = keeper_.home_.prepare(start);
+    std::ranges::copy(keeper_.switchboard_.environment(),
+                      std::back_inserter(etcd.environment.value()));
+    return etcd;
+  }
+
   void found() {
     Home::Start start{.secret = secret_, .founds = true};
     for (const cluster::Address& member : std::exchange(first_seats_, {})) {
       start.seats.push_back(member.name + '=' + peer_url(member));
     }
-    Child etcd(keeper_.home_.prepare(start));
+    Child etcd(program(start));
     watch(etcd);
   }
 
@@ -66,7 +73,7 @@ class Keeper::Run {
       if (seat.url == peer_url(self)) own = seat;
       start.seats.push_back((seat.id == own.id ? self.name : seat.id) + '=' + seat.url);
     }
-    Child etcd(keeper_.home_.prepare(start));
+    Child etcd(program(start));
     const auto has_read = std::make_shared<std::atomic<bool>>();  // A learner refuses to.
     for (const Time deadline = LeaseClock::now() + time_to_be_promoted; !*has_read;
          rest(between_promotions)) {
@@ -124,6 +131,7 @@ class Keeper::Run {
     for (Time due = LeaseClock::now(); !stop_.stop_requested(); rest(glance)) {
       require_running(etcd);
       if (LeaseClock::now() < due) continue;
+      keeper_.home_.tend();
       check();
       due = LeaseClock::now() + between_checks;
     }
@@ -171,7 +179,7 @@ class Keeper::Run {
   std::vector<cluster::Address> first_seats_;
   cluster::Voter voter_;
   std::optional<cluster::Voter> told_;
-  Gateway own_{secret_, {listening_for(port_of(keeper_.self_, Port::etcd_clients))}};
+  Gateway own_{secret_, {etcd_listening_for(port_of(keeper_.self_, Port::etcd_clients))}};
 };
 
 Keeper::Keeper(const Directory& database, cluster::Address self, std::string cluster_secret,
@@ -179,10 +187,8 @@ Keeper::Keeper(const Directory& database, cluster::Address self, std::string clu
     : self_(std::move(self)),
       cluster_secret_(std::move(cluster_secret)),
       events_(std::move(events)),
-      home_(self_),
-      thread_(net::start_thread("strake-keeper", [this] { work(); })) {
-  home_.link_from(database);
-}
+      home_(database, self_),
+      thread_(net::start_thread("strake-keeper", [this] { work(); })) {}
 
 Keeper::~Keeper() {
   MutexLock lock(mutex_);
@@ -194,6 +200,13 @@ Keeper::~Keeper() {
 void Keeper::set_members(std::vector<cluster::Address> members) {
   const MutexLock lock(mutex_);
   members_ = std::move(members);
+}
+
+bool Keeper::is_voter(std::string_view address) {
+  const MutexLock lock(mutex_);
+  return std::ranges::any_of(members_, [&](const cluster::Address& member) {
+    return port_of(member, Port::etcd_peers).to_string() == address;
+  });
 }
 
 void Keeper::give(Order order) {

@@ -6,6 +6,7 @@
 #include "cluster/register.hpp"
 #include "etcd/home.hpp"
 #include "etcd/seats.hpp"
+#include "etcd/switchboard.hpp"
 
 namespace strake::etcd {
 
@@ -51,12 +52,13 @@ class Keeper final : public cluster::Register {
   void give(Order order);
   // Needs the mutex.
   void post(const Request& request) STRAKE_REQUIRES(mutex_);
+  [[nodiscard]] bool is_voter(std::string_view address);
   void work();
 
   const cluster::Address self_;
   const std::string cluster_secret_;
   const Events events_;
-  const Home home_;
+  Home home_;
 
   Mutex mutex_;
   std::vector<cluster::Address> members_ STRAKE_GUARDED_BY(mutex_);
@@ -64,6 +66,7 @@ class Keeper final : public cluster::Register {
   // Leads to the voter of that order, while it has a seat.
   Gateway* seated_ STRAKE_GUARDED_BY(mutex_) = nullptr;
 
+  Switchboard switchboard_{std::bind_front(&Keeper::is_voter, this)};
   std::condition_variable_any resting_;
   std::jthread thread_;
 };

@@ -67,6 +67,12 @@ unsigned highest_number(const std::vector<cluster::Address>& members) {
 }
 
 net::Address listening_for(const net::Address& address) {
+  const net::Address own = etcd_listening_for(address);
+  const Descriptor ipv6(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return own.host == "0.0.0.0" && ipv6 ? net::Address{"::", own.port} : own;
+}
+
+net::Address etcd_listening_for(const net::Address& address) {
   if (address.host == "localhost") return {"127.0.0.1", address.port};
   boost::system::error_code is_a_name;
   std::ignore = boost::asio::ip::make_address(address.host, is_a_name);

@@ -23,8 +23,10 @@ inline constexpr unsigned ports_of_a_member = 4;
 [[nodiscard]] unsigned number_of(std::string_view name);
 [[nodiscard]] unsigned highest_number(const std::vector<cluster::Address>& members);
 // What to listen on, to be reached at `address`. A host's own name often resolves to its loopback
-// address, so for a name this is every interface.
+// address, so for a name this is every interface, in each family that the machine has.
 [[nodiscard]] net::Address listening_for(const net::Address& address);
+// Likewise for etcd, which takes 0.0.0.0 for both families.
+[[nodiscard]] net::Address etcd_listening_for(const net::Address& address);
 
 // What a member's folder knows of its cluster. Calls throw DiskError, or Corrupt for a damaged
 // file.

@@ -3,6 +3,7 @@
 #include <future>
 
 #include <fmt/core.h>
+#include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/post.hpp>
 
 #include "base/codec.hpp"
@@ -60,7 +61,11 @@ void refuse(IncomingClient& incoming_client, Cause cause, const std::string& mes
 std::string address_of(const net::Socket& socket) {
   error_code gone;
   const auto endpoint = socket.remote_endpoint(gone);
-  return net::Address{endpoint.address().to_string(), endpoint.port()}.to_string();
+  asio::ip::address host = endpoint.address();
+  if (host.is_v6() && host.to_v6().is_v4_mapped()) {
+    host = asio::ip::make_address_v4(asio::ip::v4_mapped, host.to_v6());
+  }
+  return net::Address{host.to_string(), endpoint.port()}.to_string();
 }
 
 }  // namespace
@@ -69,7 +74,13 @@ tcp::acceptor listen_on(asio::io_context& context, const net::Address& address, 
   try {
     const auto found = tcp::resolver(context).resolve(address.host, std::to_string(address.port),
                                                       tcp::resolver::numeric_service);
-    return {context, found.begin()->endpoint(), /*reuse_addr=*/true};
+    const tcp::endpoint endpoint = found.begin()->endpoint();
+    tcp::acceptor acceptor(context, endpoint.protocol());
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    if (endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
+    acceptor.bind(endpoint);
+    acceptor.listen();
+    return acceptor;
   } catch (const boost::system::system_error& error) {
     const bool taken = error.code() == asio::error::address_in_use;
     throw CannotListen(fmt::format(

@@ -31,7 +31,7 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
       if (const auto why = carry_out(request, now)) {
         return reply(protocol::Failure{protocol::Cause::unavailable, self_.name + ": " + *why});
       }
-      overview.status = member_->status(now);
+      overview.status = status_at(now);
       reply(overview);
       if (dissolved_) net::asio::post(context_, leave_);  // Behind the reply.
     });

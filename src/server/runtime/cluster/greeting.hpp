@@ -17,9 +17,17 @@ struct OpenLink {
   cluster::Lane lane = cluster::Lane::prompt;
 };
 
-// Whether the sender can reach the receiver's port for clients.
+// What the sender has found of the other members' ports.
 struct Reach {
-  bool reached = false;
+  struct Target {
+    cluster::Name member;
+    Port port = Port::clients;
+    bool operator==(const Target&) const = default;
+  };
+  bool reached = false;         // It has no proof yet that the receiver's port for clients fails.
+  std::vector<Target> working;  // Those that it has lately reached.
+
+  bool operator==(const Reach&) const = default;
 };
 
 // Shows that a lane with nothing to carry still works.

@@ -52,6 +52,21 @@ void Links::on_called_by(const cluster::Address& member) {
   }
 }
 
+std::vector<Reach::Target> Links::working() const {
+  std::vector<Reach::Target> found;
+  for (const auto& [name, link] : links_) {
+    if (link.probe_answered) found.push_back({name, Port::clients});
+    const auto works = [](const Line& line) { return line.wire && line.wire->ready(); };
+    if (link.last_problem.empty() && std::ranges::all_of(link.lines, works)) {
+      found.push_back({name, Port::members});
+    }
+    for (const Knock& knock : link.knocks) {
+      if (LeaseClock::now() < knock.counts_until) found.push_back({name, knock.port});
+    }
+  }
+  return found;
+}
+
 void Links::patrol() {
   const Time now = LeaseClock::now();
   for (auto& [name, link] : links_) {
@@ -62,7 +77,15 @@ void Links::patrol() {
       if (now >= line.redial_at) on_lost(link, line, "it does not answer", {});
       if (link.listed && now >= line.redial_at) dial(link, line);
     }
-    if (link.listed && now >= link.probe_at) probe(link);
+    if (!link.listed) continue;
+    for (Knock& knock : link.knocks) {
+      if (now >= knock.due) knock_at(link, knock);
+    }
+    const bool due = now >= link.probe_at;
+    if (due) probe(link);
+    if (std::exchange(link.told.working, working()) != link.told.working || due) {
+      events_.on_probed(name, link.told);
+    }
   }
   std::erase_if(links_, [](const auto& entry) {
     return !entry.second.listed && !entry.second.lines.front().wire;
@@ -91,6 +114,7 @@ void Links::on_frame(Link& link, Line& line, const Buffer& frame) {
   }
   if (line.lane == cluster::Lane::prompt && !std::exchange(link.last_problem, {}).empty()) {
     spdlog::info("{} is heard", from);
+    link.probe_at = {};
   }
   if (!std::holds_alternative<Idle>(post)) events_.on_post(from, std::move(post));
 }
@@ -109,14 +133,29 @@ void Links::on_lost(Link& link, Line& line, const std::string& reason, Duration 
 
 void Links::probe(Link& link) {
   const bool queued = link.failed_probes > 0 && link.probe && link.probe->connected();
-  events_.on_probed(link.member.name,
-                    link.failed_probes++ <= (queued ? most_queued_probes : most_failed_probes));
+  link.told.reached = link.failed_probes++ <= (queued ? most_queued_probes : most_failed_probes);
+  link.probe_answered &= link.told.reached;
   link.probe_at = LeaseClock::now() + probe_interval;
   if (queued && link.failed_probes % most_queued_probes != 0) return;
-  Wire::Events events{.on_frame = [&link](const Buffer& /*echo*/) { link.failed_probes = 0; },
+  Wire::Events events{.on_frame =
+                          [&link](const Buffer& /*echo*/) {
+                            link.failed_probes = 0;
+                            link.probe_answered = true;
+                          },
                       .on_end = [](const std::string& /*why*/) {}};
   link.probe = std::make_shared<Wire>(context_, tls_, most_greeting_bytes, std::move(events));
   link.probe->dial(port_of(link.member, Port::clients), key_, encode(probe_hello));
+}
+
+void Links::knock_at(const Link& link, Knock& knock) {
+  knock.due = LeaseClock::now() + probe_interval;
+  knock.call = net::Call::start(context_, port_of(link.member, knock.port),
+                                [&knock](boost::system::error_code error, net::Socket /*socket*/) {
+                                  const Time now = LeaseClock::now();
+                                  if (error) knock.due = now + probe_interval / 5;
+                                  if (!error)
+                                    knock.counts_until = now + most_failed_probes * probe_interval;
+                                });
 }
 
 }  // namespace strake::server

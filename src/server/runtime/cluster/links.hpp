@@ -10,13 +10,13 @@ namespace strake::server {
 
 // The connections on which a member hears the others. It makes them itself, so a name is believed
 // only from that member's address, and a copy of a folder that runs elsewhere counts for nothing.
-// It also tries each one's port for clients. For one thread.
+// It also tries each one's other ports. For one thread.
 class Links {
  public:
   struct Events {
     std::function<void(const cluster::Name& from, Post post)> on_post;
-    // About once a second.
-    std::function<void(const cluster::Name& member, bool reached)> on_probed;
+    // With what to tell that member: about once a second, and whenever it changes.
+    std::function<void(const cluster::Name& member, const Reach& reach)> on_probed;
     std::function<void(const cluster::Name& from)> on_lost;
   };
 
@@ -26,6 +26,8 @@ class Links {
   void set_members(const std::vector<cluster::Address>& members);
   // That member is up. It is heard even if it is not listed, since the list may be old.
   void on_called_by(const cluster::Address& member);
+  // The other members' ports that it has lately reached.
+  [[nodiscard]] std::vector<Reach::Target> working() const;
 
  private:
   // The connection for one lane.
@@ -35,6 +37,13 @@ class Links {
     std::uint64_t bytes_read = 0;
     Time redial_at;  // Unless more has been read by then.
   };
+  // A port of etcd's, to which it only connects.
+  struct Knock {
+    Port port;
+    std::shared_ptr<net::Call> call;
+    Time due;
+    Time counts_until;
+  };
   struct Link {
     cluster::Address member;
     bool listed = false;
@@ -43,7 +52,10 @@ class Links {
 
     std::shared_ptr<Wire> probe;
     Time probe_at;
-    unsigned failed_probes = 0;  // In a row, with the one under way.
+    unsigned failed_probes = 0;   // In a row, with the one under way.
+    bool probe_answered = false;  // One has, and few have failed since.
+    std::array<Knock, 2> knocks{{{Port::etcd_clients}, {Port::etcd_peers}}};
+    Reach told;
   };
 
   void patrol();
@@ -51,6 +63,7 @@ class Links {
   void on_frame(Link& link, Line& line, const Buffer& frame);
   void on_lost(Link& link, Line& line, const std::string& reason, Duration rest) const;
   void probe(Link& link);
+  void knock_at(const Link& link, Knock& knock);
 
   net::asio::io_context& context_;
   net::asio::steady_timer patrol_timer_{context_};

@@ -56,7 +56,7 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
              std::bind_front(&MemberHost::on_command, this)}),
       links_(context_, self_, net::public_key_of(resources.folder.keys().tls), secret_,
              {std::bind_front(&MemberHost::on_post, this),
-              [this](const cluster::Name& name, bool reached) { port_.send(name, Reach{reached}); },
+              [this](const cluster::Name& name, const Reach& reach) { port_.send(name, reach); },
               [this](const cluster::Name& from) {
                 post([this, from](Time now) { member_->on_link_lost(from, now); });
               }}),
@@ -226,7 +226,7 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
       if (is_report) look_round(now);
     });
   } else if (const auto* reach = std::get_if<Reach>(&post)) {
-    heard_[from].reaches_listener = reach->reached;
+    heard_[from].reach = *reach;
   } else {
     heard_of_archive_ = LeaseClock::now();
     background_jobs_.post(
@@ -276,13 +276,21 @@ void MemberHost::set_timer() {
   });
 }
 
+cluster::Status MemberHost::status_at(Time now) {
+  cluster::Status status = member_->status(now);
+  add_broken_links(status, [this](const cluster::Name& from) {
+    return from == self_.name ? links_.working() : heard_[from].reach.working;
+  });
+  return status;
+}
+
 void MemberHost::look_round(Time now) {
   // Without a lease it may have been deposed, and then the commit is a successor's.
   if (lost_commit_ && member_->may_serve(now)) {
     member_->on_lost_commit(*lost_commit_, now);
     lost_commit_.reset();
   }
-  cluster::Status status = member_->status(now);
+  cluster::Status status = status_at(now);
   use_first_start(status, now);
   direct_clients(status, now);
   judge_reach(now);
@@ -327,7 +335,7 @@ void MemberHost::judge_reach(Time now) {
   for (const auto& [name, heard] : heard_) {
     if (now > heard.time + reach_counts_for) continue;
     tried = true;
-    reached |= heard.reaches_listener;
+    reached |= heard.reach.reached;
   }
   const bool unreachable = tried && !reached;
   if (std::exchange(unreachable_, unreachable) != unreachable)

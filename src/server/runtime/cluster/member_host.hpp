@@ -34,7 +34,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   using Event = cluster::Host::Event;
   struct Heard {
     Time time;
-    bool reaches_listener = true;
+    Reach reach{.reached = true};
   };
 
   std::uint64_t random() override;
@@ -67,6 +67,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void deliver(Call call);
   void on_post(const cluster::Name& from, Post post);
   void set_timer();
+  [[nodiscard]] cluster::Status status_at(Time now);
   void look_round(Time now);
   void use_first_start(const cluster::Status& status, Time now);
   void direct_clients(const cluster::Status& status, Time now);

@@ -1,6 +1,8 @@
 #include "runtime/cluster/overview.hpp"
 
-#include <fmt/core.h>
+#include <set>
+
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 namespace strake::server {
@@ -23,6 +25,32 @@ std::string obstacle_in(const cluster::Status& status) {
                        : "");
 }
 
+void add_broken_links(
+    cluster::Status& status,
+    const std::function<std::vector<Reach::Target>(const cluster::Name&)>& working) {
+  std::set<cluster::Name> hidden_from_clients;
+  for (const cluster::MemberStatus& from : status.members) {
+    if (from.role == cluster::Role::unknown) continue;
+    const std::vector<Reach::Target> reached = working(from.address.name);
+    for (const cluster::MemberStatus& to : status.members) {
+      if (&to == &from || to.role == cluster::Role::unknown) continue;
+      std::vector<std::string> broken;
+      for (const Port port : {Port::clients, Port::members, Port::etcd_clients, Port::etcd_peers}) {
+        const bool listens = port <= Port::members || to.votes;
+        if (listens && std::ranges::count(reached, Reach::Target{to.address.name, port}) == 0) {
+          broken.push_back(port_of(to.address, port).to_string());
+          if (port == Port::clients) hidden_from_clients.insert(to.address.name);
+          status.can_lose_one &= port == Port::clients && hidden_from_clients.size() == 1;
+        }
+      }
+      if (broken.empty()) continue;
+      status.broken_links.push_back(
+          fmt::format("{} cannot reach {} at {}; check the network, its firewalls and its names",
+                      from.address.name, to.address.name, fmt::join(broken, ", ")));
+    }
+  }
+}
+
 std::vector<std::string> problems_in(const cluster::Status& status) {
   std::vector<std::string> problems;
   if (!serving_primary(status)) problems.push_back(obstacle_in(status));
@@ -39,6 +67,7 @@ std::vector<std::string> problems_in(const cluster::Status& status) {
                                    member.in_sync ? "in trouble" : "out of sync",
                                    describe(member.trouble)));
   }
+  std::ranges::copy(status.broken_links, std::back_inserter(problems));
   if (!status.members.empty() && status.members.size() < cluster::full_cluster) {
     problems.push_back(fmt::format("the cluster has {} of {} members; run `strake cluster join`",
                                    status.members.size(), cluster::full_cluster));

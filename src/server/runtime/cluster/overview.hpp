@@ -9,6 +9,11 @@ namespace strake::server {
 [[nodiscard]] std::optional<cluster::Address> serving_primary(const cluster::Status& status);
 // Why there is none.
 [[nodiscard]] std::string obstacle_in(const cluster::Status& status);
+// Whichever machine is lost, the other two must reach each other to second a takeover and to vote
+// in etcd, and clients must reach one of them. `working` gives the ports that a member reaches.
+void add_broken_links(
+    cluster::Status& status,
+    const std::function<std::vector<Reach::Target>(const cluster::Name&)>& working);
 // What an operator should know of, or act on.
 [[nodiscard]] std::vector<std::string> problems_in(const cluster::Status& status);
 // Likewise from several members, of which the best informed is first.

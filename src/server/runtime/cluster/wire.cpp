@@ -24,20 +24,10 @@ auto Wire::then(Step step) {
 void Wire::dial(const net::Address& address, std::string key, Buffer greeting) {
   key_ = std::move(key);
   greeting_ = std::move(greeting);
-  resolver_.async_resolve(address.host, std::to_string(address.port),
-                          net::asio::ip::tcp::resolver::numeric_service,
-                          then([](Wire& wire, boost::system::error_code error, const auto& found) {
-                            error ? wire.end(error.message()) : wire.connect(found.begin());
-                          }));
-}
-
-void Wire::connect(const Endpoints::iterator& endpoint) {
-  const auto connected = [endpoint](Wire& wire, boost::system::error_code error) {
-    if (!error) return wire.begin(std::move(*wire.connecting_));
-    const auto next = std::next(endpoint);
-    next == Endpoints::iterator() ? wire.end(error.message()) : wire.connect(next);
-  };
-  connecting_.emplace(context_).async_connect(endpoint->endpoint(), then(connected));
+  call_ = net::Call::start(
+      context_, address, then([](Wire& wire, boost::system::error_code error, net::Socket socket) {
+        error ? wire.end(error.message()) : wire.begin(std::move(socket));
+      }));
 }
 
 void Wire::begin(net::Socket socket) {

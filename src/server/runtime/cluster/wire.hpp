@@ -2,8 +2,7 @@
 #include <functional>
 #include <memory>
 
-#include "net/channel.hpp"
-#include "net/url.hpp"
+#include "net/call.hpp"
 
 namespace strake::server {
 
@@ -32,13 +31,10 @@ class Wire : public std::enable_shared_from_this<Wire> {
   void send(Buffer frame);
 
  private:
-  using Endpoints = net::asio::ip::tcp::resolver::results_type;
-
   // A handler that calls `step` with the wire, if that still exists.
   template <class Step>
   auto then(Step step);
 
-  void connect(const Endpoints::iterator& endpoint);
   void read();
   void write();
   void end(const std::string& reason);
@@ -48,8 +44,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   const std::size_t frame_limit_;
   const Events events_;
 
-  net::asio::ip::tcp::resolver resolver_{context_};
-  std::optional<net::Socket> connecting_;
+  std::shared_ptr<net::Call> call_;
   std::optional<net::Channel> channel_;
   std::string key_;
   std::optional<Buffer> greeting_;

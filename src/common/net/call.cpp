@@ -1,0 +1,63 @@
+#include "net/call.hpp"
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+#include "net/names.hpp"
+
+namespace strake::net {
+
+std::shared_ptr<Call> Call::start(asio::io_context& context, Address address, Outcome outcome) {
+  auto call = std::make_shared<Call>(context, std::move(address), std::move(outcome));
+  call->connect_after({});
+  return call;
+}
+
+void Call::connect_after(Duration pause) {
+  timer_.expires_after(pause);
+  timer_.async_wait([weak = weak_from_this()](boost::system::error_code /*error*/) {
+    if (const auto call = weak.lock()) call->connect();
+  });
+}
+
+void Call::connect() {
+  std::optional<Endpoints> endpoints;
+  try {
+    endpoints = last_endpoints_of(address_);
+  } catch (const boost::system::system_error& error) {
+    return outcome_(error.code(), Socket(context_));
+  }
+  if (!endpoints) return connect_after(std::chrono::milliseconds(2));
+  for (const auto& endpoint : *endpoints) {
+    const auto socket = trying_.emplace(trying_.end(), context_);
+    socket->async_connect(endpoint, [weak = weak_from_this(), socket](auto error) {
+      if (const auto call = weak.lock(); call && call->outcome_) call->finish(socket, error);
+    });
+  }
+}
+
+void Call::finish(std::list<Socket>::iterator socket, boost::system::error_code error) {
+  Socket taken = std::move(*socket);
+  trying_.erase(socket);
+  if (error && !trying_.empty()) return;
+  trying_.clear();
+  std::exchange(outcome_, nullptr)(error, std::move(taken));
+}
+
+asio::awaitable<Socket> call(asio::io_context& context, Address address, Duration patience) {
+  Socket connected(context);
+  boost::system::error_code outcome = asio::error::timed_out;
+  asio::steady_timer timer(context, patience);
+  const auto under_way =
+      Call::start(context, std::move(address), [&](boost::system::error_code error, Socket socket) {
+        outcome = error;
+        connected = std::move(socket);
+        timer.cancel();
+      });
+  boost::system::error_code cancelled;
+  co_await timer.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
+  if (outcome) throw boost::system::system_error(outcome);
+  co_return connected;
+}
+
+}  // namespace strake::net

@@ -1,0 +1,163 @@
+"""Faults of single links, of names and of etcd's folder, which the status must not hide."""
+
+import contextlib
+import os
+import shutil
+import socket
+import struct
+import threading
+from pathlib import Path
+
+from machines import PORT, Cluster, shell
+
+import harness
+from harness import HANG_TIME, within
+
+SLOW_LOOKUP = 2  # Seconds. A member gives up a dial after one.
+
+
+def block(source, target, port):
+    """The first can make no connection to that port of the second, and loses those that it has."""
+    rule = f"ip saddr {source.host} tcp dport {port} drop"
+    chain = f"chain input {{ type filter hook input priority 0; {rule}; }}"
+    shell(f"nft 'table ip faults {{ {chain}; }}'", target)
+
+
+def expect_each_cut_to_show(port):
+    cluster = Cluster(wired=True).form()
+    for source in cluster.machines:
+        for target in cluster.others(source):
+            block(source, target, port)
+            # Two who cannot hear each other at all may not be able to say more.
+            signs = [f"{source.name} cannot reach {target.name} at {target.host}:{port}"]
+            signs += ["does not answer"] if port == PORT + 1 else []
+            status = cluster.await_status(
+                lambda status, signs=signs: any(sign in str(status["problems"]) for sign in signs)
+            )
+            assert port == PORT or not status["can_lose_one"], status
+            cluster.heal()
+            cluster.await_whole()
+
+
+def test_the_status_shows_each_cut_of_the_port_for_clients():
+    expect_each_cut_to_show(PORT)
+
+
+def test_the_status_shows_each_cut_of_the_port_for_members():
+    expect_each_cut_to_show(PORT + 1)
+
+
+def test_the_status_shows_each_cut_of_etcds_port_for_clients():
+    expect_each_cut_to_show(PORT + 2)
+
+
+def test_the_status_shows_each_cut_of_etcds_port_for_peers():
+    expect_each_cut_to_show(PORT + 3)
+
+
+def test_no_machine_may_be_lost_while_clients_reach_only_one():
+    cluster = Cluster(wired=True).form()
+    for target in cluster.roles()[1:]:
+        for source in cluster.others(target):
+            block(source, target, PORT)
+    status = cluster.await_status(lambda it: str(it["problems"]).count("clients cannot reach") == 2)
+    assert not status["can_lose_one"], status
+
+
+def named_cluster(**files):
+    """Its machines are db1 to db3. Each keyword is a file of /etc, with `_` for a dot."""
+    harness.skip_without("PRIVATE_MOUNTS" in os.environ, "mounts of its own")
+    cluster = Cluster(wired=True)
+    for name, text in {"nsswitch_conf": "hosts: files dns\n", **files}.items():
+        Path(name).write_text(text)
+        harness.prepare_machine("mount", "--bind", name, "/etc/" + name.replace("_", "."))
+    for number, machine in enumerate(cluster.machines, 1):
+        machine.address = f"db{number}:{PORT}"
+    return cluster
+
+
+class NameServer:
+    """Knows db1 to db3, and answers after `delay` seconds."""
+
+    HOST = "192.0.2.100"
+
+    def __init__(self):
+        self.delay = 0
+        self._socket = socket.socket(type=socket.SOCK_DGRAM)
+        self._socket.bind((self.HOST, 53))
+        harness.background(self._serve)
+
+    def _serve(self):
+        while True:
+            query, asker = self._socket.recvfrom(512)
+            question = query[12 : query.index(0, 12) + 5]
+            record = b""
+            if question.startswith(b"\3db") and question.endswith(b"\0\1\0\1"):
+                record = struct.pack(">HHHIH4B", 0xC00C, 1, 1, 0, 4, 192, 0, 2, int(question[3:4]))
+            head = query[:2] + struct.pack(">HHHI", 0x8580, 1, bool(record), 0)
+            reply = head + question + record
+            threading.Timer(self.delay, self._socket.sendto, (reply, asker)).start()
+
+
+def test_members_link_again_while_lookups_are_slow():
+    cluster = named_cluster(resolv_conf=f"nameserver {NameServer.HOST}\nsearch .\n")
+    names = NameServer()
+    cluster.form().put("part", "first")
+    for machine in cluster.machines:
+        cluster.url = cluster.url.replace(machine.address, f"{machine.host}:{PORT}")
+    names.delay = SLOW_LOOKUP
+    for machine in cluster.machines:
+        machine.kill()
+    for machine in cluster.machines:
+        machine.start()
+    assert cluster.get("part") == "first"
+    standby = cluster.roles()[1]
+    standby.kill()
+    standby.start()
+    cluster.await_whole()
+
+
+def test_a_names_second_address_is_tried_if_the_first_is_silent():
+    hosts = "".join(f"192.0.2.20{n} db{n}\n192.0.2.{n} db{n}\n" for n in "123")
+    prefer_first = "precedence ::ffff:192.0.2.200/125 100\nprecedence ::/0 10\n"
+    cluster = named_cluster(hosts=hosts, host_conf="multi on\n", gai_conf=prefer_first)
+    cluster.form().put("part", "saved")
+    cluster.primary().kill()
+    assert cluster.get("part") == "saved"
+
+
+def test_names_may_have_only_ipv6_addresses():
+    cluster = named_cluster(hosts="".join(f"2001:db8::{number} db{number}\n" for number in "123"))
+    harness.prepare_machine("ip", "addr", "add", "2001:db8::100/64", "dev", "br0", "nodad")
+    for number, machine in enumerate(cluster.machines, 1):
+        shell(f"ip addr add 2001:db8::{number}/64 dev eth0 nodad", machine)
+    cluster.form().put("part", "saved")
+    cluster.primary().kill()
+    assert cluster.get("part") == "saved"
+
+
+def test_etcds_folders_are_made_again_if_they_are_removed():
+    cluster = Cluster().form()
+    cluster.put("part", "saved")
+    links = [machine.folder / "etcd" for machine in cluster.machines]
+    for home in [link.resolve() for link in links]:
+        # A member may fill it again while it is being emptied.
+        assert within(HANG_TIME, lambda it=home: shutil.rmtree(it, True) or not it.exists())
+    assert within(HANG_TIME, lambda: all(link.exists() for link in links))
+    cluster.await_whole()
+    cluster.primary().kill()
+    assert cluster.get("part") == "saved"
+
+
+def test_etcds_log_is_kept_short():
+    cluster = Cluster()
+    log = cluster.begin().folder / "etcd/etcd.log"
+    cluster.put("part", "saved")
+    with log.open("a") as file:
+        file.write("a complaint\n" * 100_000)
+
+    def is_short():
+        with contextlib.suppress(FileNotFoundError):
+            return log.stat().st_size < 1 << 20
+
+    assert within(HANG_TIME, is_short)
