@@ -1,5 +1,6 @@
 // Preloaded into a program, this deals it the fault named by $FAULT while the file $FAULT_SWITCH
 // exists. The faults of a disk strike the files whose paths contain $FAULT_DETAIL.
+#include <arpa/inet.h>
 #include <dlfcn.h>
 #include <linux/aio_abi.h>
 #include <netdb.h>
@@ -83,8 +84,9 @@ void wait_for_a_stuck_sector(int file, off_t offset) {
 }
 
 // Each line of the switch's file has a place and its text. It is bad until that is overwritten.
-bool meets_a_bad_sector(int file, std::uint64_t offset, std::uint64_t size) {
-  if (!strikes("bad-sectors", file)) return false;
+bool meets_a_bad_sector(int file, std::uint64_t offset, std::uint64_t size,
+                        std::string_view fault = "bad-sectors") {
+  if (!strikes(fault, file)) return false;
   std::ifstream places(setting("FAULT_SWITCH"));
   std::string text;
   for (std::uint64_t place = 0; std::getline(places >> place >> std::ws, text);) {
@@ -131,6 +133,10 @@ ssize_t pread(int file, void* into, size_t size, off_t offset) {
 ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int flags) {
   wait_out_a_stall(file);
   wait_out_a_pause(file);
+  if (meets_a_bad_sector(file, offset, pieces->iov_len, "unwritable-sectors")) {
+    errno = EIO;
+    return -1;
+  }
   return real(pwritev2, "pwritev2")(file, pieces, count, offset, flags);
 }
 
@@ -156,13 +162,15 @@ int syncfs(int file) noexcept {
 }
 
 // Asks no name server. Every name has the address 127.0.0.1, after 127.0.0.2 or after a delay.
-int getaddrinfo(const char* /*name*/, const char* port, const addrinfo* hints, addrinfo** found) {
+int getaddrinfo(const char* name, const char* port, const addrinfo* hints, addrinfo** found) {
   if (strikes("slow-lookup")) std::this_thread::sleep_for(5500ms);
   auto* const look_up = real(getaddrinfo, "getaddrinfo");
   if (strikes("two-addresses") && look_up("127.0.0.2", port, hints, found) == 0) {
     while (*found != nullptr) found = &(*found)->ai_next;
   }
-  return look_up("127.0.0.1", port, hints, found);
+  in_addr address{};
+  const bool is_numeric = name != nullptr && inet_pton(AF_INET, name, &address) == 1;
+  return look_up(is_numeric ? name : "127.0.0.1", port, hints, found);
 }
 
 // Not a fault: it only makes a thread likelier to be caught holding one of OpenSSL's locks.
@@ -183,6 +191,20 @@ int epoll_ctl(int epoll, int operation, int file, epoll_event* event) noexcept {
     return -1;
   }
   return real(epoll_ctl, "epoll_ctl")(epoll, operation, file, event);
+}
+
+// std::chrono::system_clock::now(). Here $FAULT_DETAIL is how many days it is ahead.
+std::chrono::system_clock::time_point time_of_day() asm("_ZNSt6chrono3_V212system_clock3nowEv");
+std::chrono::system_clock::time_point time_of_day() {
+  static auto* const now = real(time_of_day, "_ZNSt6chrono3_V212system_clock3nowEv");
+  static const int ahead = strikes("wrong-date") ? std::stoi(setting("FAULT_DETAIL")) : 0;
+  return now() + std::chrono::days(ahead);
+}
+
+// What std::random_device draws. Two programs that this strikes have the same luck.
+unsigned draw(void* device) asm("_ZNSt13random_device9_M_getvalEv");
+unsigned draw(void* device) {
+  return strikes("same-luck") ? 1 : real(draw, "_ZNSt13random_device9_M_getvalEv")(device);
 }
 
 // As in a sandbox that forbids it.

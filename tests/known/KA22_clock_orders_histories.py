@@ -1,0 +1,23 @@
+"""The order of histories does not rest on the clocks of the machines that restored them."""
+
+from machines import Cluster
+
+from harness import Fault, cli, succeed
+from operating import archived
+
+
+def test_an_earlier_restore_had_a_fast_clock():
+    (original := archived()).stop()
+    cluster = Cluster()
+    first = cluster.machines[0]
+    next_year = Fault("wrong-date", 365).begin().launcher
+    succeed(cli("restore", "backup", first.folder, launcher=next_year))
+    put_back = first.snapshot()
+    first.empty()
+    succeed(cli("restore", "backup", first.folder))
+    cluster.form().put("part", "confirmed")
+    cluster.url = original.url.split("@")[0] + "@" + cluster.url.split("@")[1]  # Both accept it.
+    first.stop()
+    put_back()
+    first.serve_alone()
+    assert (found := cluster.get("part")) == "confirmed", f"the cluster's URL reads {found!r}"

@@ -1,0 +1,30 @@
+"""A clone of a standby's machine, at another IP address, does not disturb the original."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from machines import PORT, Cluster, Machine
+
+from harness import BIN, attempt, prepare_machine, skip_without, succeed, within
+
+
+def test_whose_own_name_is_a_loopback_address():
+    cluster = Cluster(wired=True)
+    original, clone = cluster.machines[2], Machine(4, "192.0.2.4")
+    hosts = "".join(f"{machine.host} {machine.name}\n" for machine in cluster.machines)
+    Path("hosts").write_text(hosts)
+    Path("cloned-hosts").write_text(hosts.replace(original.host, "127.0.1.1"))  # As on Debian.
+    skip_without("PRIVATE_MOUNTS" in os.environ, "mounts of its own")
+    prepare_machine("mount", "--bind", "hosts", "/etc/hosts")
+    for machine in cluster.machines:
+        machine.address = f"{machine.name}:{PORT}"
+    cluster.form()
+
+    clone.plug_in()
+    succeed(attempt("cp", "-a", original.folder, clone.folder))
+    boot = 'mount --bind cloned-hosts /etc/hosts; mount -t tmpfs run run; exec "$@"'
+    launcher = *clone.launcher, "unshare", "--mount", "sh", "-ec", boot, "boot"
+    subprocess.Popen([*launcher, BIN / "strake", "serve", clone.folder, "--memory", "256MiB"])
+    unseated = within(25, lambda: original.name not in cluster.status()["etcd_voters"])
+    assert not unseated, f"the original lost its vote: {cluster.status()['problems']}"

@@ -1,0 +1,53 @@
+"""Many connections that repeat one update."""
+
+import contextlib
+import itertools
+import random
+import resource
+import time
+
+import strake
+from harness import background, make_objects
+
+
+class Crowd:
+    """Together they offer `rate` updates a second, which may be changed. None keeps a backlog."""
+
+    def __init__(self, server, size, rate, update):
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        self.rate, self.done, self.longest_wait = rate, 0, 0
+        for db in [server.connect() for _ in range(size)]:
+            background(self._work, db, size, update)
+
+    def _work(self, db, size, update):
+        while True:
+            ended, pause = time.monotonic(), random.expovariate(1 / size)
+            while (left := ended + pause / self.rate - time.monotonic()) > 0:
+                time.sleep(min(left, 0.25))
+            began = time.monotonic()
+            with contextlib.suppress(strake.Error):
+                db.update(update)
+                self.done += 1
+            self.longest_wait = max(self.longest_wait, time.monotonic() - began)
+
+
+def rate_over(seconds, *crowds):
+    before = sum(crowd.done for crowd in crowds)
+    time.sleep(seconds)
+    return (sum(crowd.done for crowd in crowds) - before) / seconds
+
+
+class Ledger:
+    """An index that grows at one end."""
+
+    def __init__(self, db):
+        [self._part] = make_objects(db)
+        self._index = db.update(lambda tx: tx.create_index("ledger"))
+
+    def append(self, tx):
+        tx.bind(self._index, f"{time.monotonic_ns():020}-{random.getrandbits(32)}", self._part)
+
+    def read_and_append(self, tx):
+        list(itertools.islice(tx.scan(self._index, reverse=True), 20))
+        self.append(tx)

@@ -1,0 +1,63 @@
+"""What an operator does to a single server, and what its disks do to it."""
+
+import os
+from pathlib import Path
+
+from harness import HANG_TIME, MIB, Server, cli, make_objects, require, succeed, within, write
+
+
+def archived(**options):
+    """A healthy server with the folders `archive` and `backup`, in which "part" is "old"."""
+    server = Server("--archive", Path("archive").resolve(), **options)
+    put(server, "old")
+    succeed(server.cli("backup", "backup"))
+    require(within(HANG_TIME, lambda: server.health() == "ok"), "a sound archive")
+    return server
+
+
+def put(server, value):
+    return succeed(server.cli("put", "part", input=value))
+
+
+def restore(folder, **options):
+    return cli("restore", "backup", folder, "--archive", "archive", **options)
+
+
+def serve_instead(server, folder, *flags):
+    """At the same address."""
+    server.stop()
+    server.folder, server.flags = Path(folder).resolve(), flags
+    server.start()
+
+
+def part_in(folder):
+    server = Server()
+    serve_instead(server, folder)
+    return succeed(cli("get", "part", "--url", succeed(cli("url", folder))))
+
+
+def expect_whole_or_warned(value, folder="restored"):
+    done = restore(folder)
+    if done.returncode == 0 and not done.stderr:
+        assert (found := part_in(folder)) == value, f"it restored {found!r}, with no warning"
+
+
+def stop_with_pages_stored(server):
+    """So that the next start replays nothing that has been saved so far."""
+    commit = server.status()["commit"]
+    with server.connect() as db:
+        [filler] = make_objects(db, file=f"filler after {commit}")
+        for _ in range(20):
+            write(db, filler, os.urandom(2 * MIB))
+    stored = within(HANG_TIME, lambda: server.status()["store"]["checkpoint"] > commit)
+    require(stored, "a checkpoint")
+    server.stop()
+
+
+def flip(file, *places):
+    """Damages those bytes, or mends them again."""
+    with file.open("r+b", buffering=0) as opened:
+        for place in places:
+            [byte] = os.pread(opened.fileno(), 1, place)
+            os.pwrite(opened.fileno(), bytes([byte ^ 0xFF]), place)
+        os.fsync(opened.fileno())
