@@ -2,7 +2,9 @@
 
 import os
 
+import strake
 from harness import HANG_TIME, MIB, Server, background, fill, make_objects, small_disk, write
+from relay import Relay
 
 
 def test_smallest():
@@ -48,4 +50,12 @@ def test_restart_on_a_full_disk():
     fill(disk)
     server.memory = "128MiB"
     server.start()
+    assert server.peak_memory() < 160, f"{server.peak_memory():.0f} MiB under a bound of 128"
+
+
+def test_large_commits_that_arrive_slowly():
+    server = Server(memory="128MiB")
+    relay = Relay(server, backlog=100)
+    relay.rate["up"] = 7_000_000
+    save_at_once([strake.connect(relay.url, timeout=100) for _ in range(6)], 50 * MIB)
     assert server.peak_memory() < 160, f"{server.peak_memory():.0f} MiB under a bound of 128"

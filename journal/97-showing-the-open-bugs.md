@@ -1,0 +1,44 @@
+# Showing the open bugs
+
+**Problem.** The known issues of 0.3.0 listed 15 bugs, while independent tests and readings, by models, had found about 100. The list is now in the README,
+and each bug that a model could repeat has a test in `tests/known`.
+
+Four of those tests stand in for something that is too rare or too old to wait for:
+
+| | Stand-in |
+|---|---|
+| KA21 | Two restores are given the same random numbers |
+| KD16 | The dump is written by the test, as 0.2.0 would have written it |
+| LB1 | A seed of the simulator. Any change to the code can send it elsewhere, so its passing proves no fix |
+| KA5, KA8, KC5 | A copy of the folder, adopted as current, plays a volume's snapshot |
+
+## Two that had been only suspected or unexplained
+
+- **KD12 repeats.** With one standby stopped and the other on a disk of 200 MB, commits of 9 MB hung in about two runs of three. Seven smaller sizes did not, nor did any with three members running.
+- **KE3** needs the cut link to be between the primary and a standby that leads etcd. That stopped saves for 2.2 to 3.1 s. Other single links cost up to 0.2 s, and a deaf primary 1.2 s.
+
+## Those with no test
+
+All of this ran on 0.3.0, on four cores of a shared machine.
+
+| | What was tried |
+|---|---|
+| LB4 | Nothing further. An independent test had not seen it again in two million commits |
+| KD5 | The primary was killed after one to eight stalls of 0.2 to 0.6 s, of standbys or of any member. Another took over in all 41 tries |
+| KD1, KD2, KD3, KD8 | `keys` with 600 clients, offered five times what it carried, held 550 to 930 edits a second for 30 s, against 800 before. The collapses were seen at full size, which these cores cannot run. The other profiles, a cluster and a slow disk were not tried |
+| KB8 | Two shaken survivors gave a backup up in one run of nine, too seldom for a test. KD4's test shows the takeovers behind it |
+| KD15 | Only etcd 3.4 could be installed |
+| KE4 | A split under a reader of a cached key, after 48 patterns of earlier use; a rerun beside the scanner of a file that only its first run wrote. Neither conflicted. A scan after a lookup was not tried |
+| KE5 | No bound is stated, so there is none to assert. LD6's and KD9's tests show long waits at a contested page |
+| KE11 | 100 calls of `strake_connect` to a frozen server were cancelled, in a release build. The slowest returned in 0.05 s |
+| KE13 | On an idle server news took 0.191 s, which leaves little slack. At a quarter of peak, 1 of 120 took 0.206 s, which may be the client's own delay |
+| LE4 | Queues of 0 to 2,000 keys of 200 to 1,024 bytes, in batches of 1 to 5,000, rising and falling, with one or four consumers. Finding the head never took over 7 pages, and did not grow |
+
+## Strict forms of tests that had been [loosened](52-shaking-the-tests.md)
+
+| Test | Strict form |
+|---|---|
+| `memory.large_commits` | `Known.U4*.large_commits_that_arrive_slowly` makes the same six commits lose their turns, and took 274 MiB under a bound of 128 |
+| `paused_pages` | `Known.BD3*` already pauses the disk after a quiet spell, without waiting for room |
+| `archive_beside_the_log` | The earlier `power_cuts_under_load` passed 3 of 3 unshaken. Shaken, it asks that a commit wait for the archive beyond 0.8 s, which the manual rules out. So it is no expected failure |
+| `Warmth.AStandbyReads*` | Not run with 3,000 bytes. Nothing promises that a standby with less room caches a given page |
