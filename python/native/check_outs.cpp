@@ -11,8 +11,10 @@ CheckOutNumber check_out(PyDatabase& self, py::handle objects, const Text& label
                          py::handle files) {
   const auto object_ids = to_ids<ObjectId>(objects);
   const auto file_ids = to_ids<FileId>(files);
-  return self.share(
-      [&](Database& database) { return database.check_out(object_ids, file_ids, label.text); });
+  CheckOutNumber number = 0;
+  self.commit_with(
+      [&](Database& database) { number = database.check_out(object_ids, file_ids, label.text); });
+  return number;
 }
 
 py::list check_outs(PyDatabase& self) {
@@ -31,7 +33,7 @@ py::list check_outs(PyDatabase& self) {
 template <void (Database::*end)(std::uint64_t)>
 void end_check_out(PyDatabase& self, py::handle number) {
   const std::uint64_t which = to_number(number, UINT64_MAX, "a check-out's number");
-  self.share([&](Database& database) { (database.*end)(which); });
+  self.commit_with([&](Database& database) { (database.*end)(which); });
 }
 
 }  // namespace

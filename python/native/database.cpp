@@ -42,12 +42,11 @@ std::shared_ptr<Handle<T>> handle(T value, const char* noun) {
 }
 
 // The exception, or api::doubt_within() in its place if it is an OutcomeUnknown.
-py::object as_doubt_within(const TransactionId& update, const py::object& exception) {
+py::object as_doubt_within(const py::object& exception) {
   if (!py::isinstance(exception, value_class("OutcomeUnknown")) || !py::hasattr(exception, "id")) {
     return exception;
   }
-  py::object doubt =
-      to_exception(api::doubt_within(update, exception.attr("id").cast<TransactionId>()));
+  py::object doubt = to_exception(api::doubt_within(exception.attr("id").cast<TransactionId>()));
   PyException_SetCause(doubt.ptr(), exception.inc_ref().ptr());
   return doubt;
 }
@@ -126,7 +125,7 @@ class Body {
     const bool cancelled = database_.closed() || (updating ? *closed_ : view_closed);
     const bool raised = result == nullptr && !(cancelled && asks_for_a_rerun(outcome_));
     if (raised || call.interrupted()) {
-      if (id_) hide_inner_ids(call.interruption(), *id_);
+      if (id_) hide_inner_ids(call.interruption());
       if (cancelled && !call.interrupted()) call.end_with(outcome_);
       pass_on(call);
     }
@@ -172,10 +171,10 @@ class Body {
     }
   }
 
-  void hide_inner_ids(const py::object& interruption, const TransactionId& own) {
-    outcome_ = as_doubt_within(own, outcome_);
+  void hide_inner_ids(const py::object& interruption) {
+    outcome_ = as_doubt_within(outcome_);
     if (PyObject* cause = interruption ? PyException_GetCause(interruption.ptr()) : nullptr) {
-      PyException_SetCause(interruption.ptr(), as_doubt_within(own, steal(cause)).release().ptr());
+      PyException_SetCause(interruption.ptr(), as_doubt_within(steal(cause)).release().ptr());
     }
   }
 

@@ -2,6 +2,7 @@
 #include <memory>
 #include <vector>
 
+#include "api/rerun.hpp"
 #include "native/turn.hpp"
 
 namespace strake::python {
@@ -106,6 +107,15 @@ class Handle : public Owner {
     check();
     return call([&, shared = std::static_pointer_cast<T>(value())]() mutable {
       return f(*std::exchange(shared, nullptr));
+    });
+  }
+
+  // The same, for an `f` that ends with a commit, which an interruption must not hide.
+  template <class F>
+  void commit_with(F f) {
+    share([&](T& value) {
+      f(value);
+      Call::current().note_commit(api::last_committed());
     });
   }
 };

@@ -10,13 +10,14 @@ py::object from_revision(const Revision& revision) {
 }
 
 py::object create_revision(Handle<Database>& self, const Text& name) {
-  return from_revision(
-      self.share([&](Database& database) { return database.create_revision(name.text); }));
+  Revision made;
+  self.commit_with([&](Database& database) { made = database.create_revision(name.text); });
+  return from_revision(made);
 }
 
 void drop_revision(Handle<Database>& self, py::handle which) {
   const Revision revision = to_revision(which);
-  self.share([&](Database& database) { database.drop_revision(revision); });
+  self.commit_with([&](Database& database) { database.drop_revision(revision); });
 }
 
 py::list list_revisions(Handle<Database>& self) {

@@ -173,32 +173,35 @@ TEST_F(CCancelling, ASecondThreadInATransactionIsRefused) {
   EXPECT_EQ(first.get(), STRAKE_CANCELLED);
 }
 
-TEST_F(CCancelling, AnUpdateInDoubtThroughItsCallbackGivesItsOwnId) {
+TEST_F(CCancelling, AnUpdateInDoubtThroughItsCallbackGivesNoIdToAskAbout) {
   const auto messages = [&] {
     strake_counters counters{.size = sizeof counters};
     EXPECT_OK(strake_get_counters(c_db, &counters));
     return counters.messages_sent;
   };
-  strake_txn_id own{};
-  const auto body = [&](strake_txn* txn) {
+  strake_txn_id inner_id{};
+  strake_code committed = STRAKE_OK;
+  const auto body = [&](strake_txn* /*txn*/) {
     strake_txn* inner = nullptr;
-    EXPECT_OK(strake_get_txn_id(txn, &own));
     EXPECT_OK(strake_begin(c_db, &inner));
+    EXPECT_OK(strake_get_txn_id(inner, &inner_id));
     EXPECT_OK(strake_write(inner, bolt, strake_text("nut")));
     server.freeze();
     [[maybe_unused]] const auto closing = std::async(std::launch::async, [&, before = messages()] {
       while (messages() == before) std::this_thread::yield();
       EXPECT_OK(strake_close(inner));
     });
-    const strake_code committed = strake_commit(inner, nullptr);
+    committed = strake_commit(inner, nullptr);
     closing.wait();
     return committed;
   };
   // A message that keeps a lease may bring the close before the commit has been sent.
   strake_code code = update(body);
-  for (; code == STRAKE_CANCELLED || code == STRAKE_MISUSE; code = update(body)) server.thaw();
-  EXPECT_FAILS(code, STRAKE_OUTCOME_UNKNOWN, "this update saved nothing");
-  EXPECT_STREQ(strake_last_error()->txn_id, own.text);
+  for (; committed == STRAKE_CANCELLED || committed == STRAKE_MISUSE; code = update(body)) {
+    server.thaw();
+  }
+  EXPECT_FAILS(code, STRAKE_MISUSE, inner_id.text);
+  EXPECT_STREQ(strake_last_error()->txn_id, "");
 }
 
 }  // namespace

@@ -136,30 +136,54 @@ class LateSignals(ServerTest):
             raise TimeoutError
 
         def inner(tx):
+            ids.append(tx.id())
             tx.write(self.bolt, b"inner")
             self.server.freeze()
             stack.enter_context(signal_at_first_wait(give_up))
 
-        def outer(tx):
-            ids.append(tx.id())
-            self.db.update(inner)
-
-        def pass_on(tx):
-            ids.append(tx.id())
-            raise doubt.__cause__
+        def pass_on(_):
+            raise doubt
 
         ids = []
         with self.assertRaises(TimeoutError) as raised, contextlib.ExitStack() as stack:
-            self.db.update(outer)
+            self.db.update(lambda _: self.db.update(inner))
         self.server.thaw()
-        doubt = raised.exception.__cause__
-        self.assertEqual(doubt.id, ids[0])
-        self.assertEqual(self.db.outcome(doubt.id).outcome, strake.Outcome.aborted)
+        self.assertIsInstance(raised.exception.__cause__, strake.Misuse)
+        doubt = raised.exception.__cause__.__cause__
+        self.assertEqual(doubt.id, ids[-1])
 
-        with self.assertRaises(strake.OutcomeUnknown) as raised:
+        with self.assertRaisesRegex(strake.Misuse, doubt.id) as raised:
             self.db.update(pass_on)
-        self.assertEqual(raised.exception.id, ids[-1])
-        self.assertIs(raised.exception.__cause__, doubt.__cause__)
+        self.assertIs(raised.exception.__cause__, doubt)
+
+    def test_la2_calls_on_check_outs_and_revisions_give_their_ids(self):
+        def give_up(*_):
+            raise TimeoutError
+
+        def state():
+            return other.check_outs(), [info.revision for info in other.revisions()]
+
+        db, other = self.db, self.connect()
+        numbers = [other.check_out(self.bolt) for _ in range(3)]
+        other.create_revision("A")
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, give_up))
+        # Python runs no handler between these calls, so the signal is due as the last one ends.
+        steps = [(signal.setitimer, signal.ITIMER_REAL, 1e-6), (sum, range(1_000_000))]
+        for last in [
+            (db.check_out, self.bolt),
+            (db.check_in, numbers[0]),
+            (db.break_check_out, numbers[1]),
+            (db.forget_check_out, numbers[2]),
+            (db.create_revision, "B"),
+            (db.drop_revision, "A"),
+        ]:
+            before = state()
+            calls = [functools.partial(*step) for step in [*steps, last]]
+            with self.assertRaises(TimeoutError) as raised:
+                list(map(functools.partial.__call__, calls))
+            doubt = raised.exception.__cause__
+            outcome = db.outcome(doubt.id).outcome if doubt else strake.Outcome.aborted
+            self.assertEqual(outcome == strake.Outcome.committed, state() != before, last)
 
 
 class HiddenWaits(ServerTest):

@@ -156,23 +156,27 @@ TEST_F(OwnOutcome, R10ItPassesEvenIfTheUpdateHasLostUnseen) {
 TEST_F(OwnOutcome, R9AnInnerDoubtDoesNotLendItsIdToTheUpdateAroundIt) {
   Workstation& station = world.add_workstation("hasty");
   Database hasty = world.connect(station, {.cache_bytes = limits::mib, .timeout = 1s});
-  std::optional<TransactionId> named;
+  TransactionId inner_id;
+  std::string message;
   try {
     hasty.update([&](Transaction& txn) {
       set(txn, p, "outer");
       hasty.update([&](Transaction& inner) {
+        inner_id = inner.id();
         set(inner, q, "inner");
         station.route.hold(to_client);
       });
     });
-  } catch (const OutcomeUnknown& doubt) {
-    named = doubt.id();
+  } catch (const OutcomeUnknown&) {
+    ADD_FAILURE() << "no verdict on one id is true of both updates";
+  } catch (const Misuse& error) {
+    message = error.what();
   }
   station.route.release(to_client);
   pass(moment);
   EXPECT_EQ(truth(q), "inner");
   EXPECT_EQ(truth(p), "0");
-  EXPECT_EQ(hasty.outcome(named.value()).outcome, Outcome::aborted);
+  EXPECT_THAT(message, testing::HasSubstr(inner_id.to_string()));
 }
 
 class Nested : public Stage {

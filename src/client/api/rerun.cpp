@@ -11,6 +11,9 @@ using client::most_breaks;
 // Work that brings down each primary in turn must fail in the end.
 constexpr unsigned most_moves = 32;
 
+// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
+thread_local TransactionId latest_commit;
+
 // Decides whether a failed attempt gets another, and remembers what the next should know.
 class Reruns {
  public:
@@ -107,7 +110,7 @@ void run_body(Client& client, const Body& body, const std::shared_ptr<Attempt>& 
     throw;
   } catch (const OutcomeUnknown& inner) {
     if (!attempt.is_update()) throw;
-    throw doubt_within(attempt.id(), inner.id());
+    throw doubt_within(inner.id());
   }
 }
 
@@ -159,12 +162,14 @@ void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish fi
 
 }  // namespace
 
-OutcomeUnknown doubt_within(const TransactionId& update, const TransactionId& inner) {
-  return {fmt::format("this update saved nothing; a commit within its function, of transaction {}, "
-                      "was not answered",
-                      inner.to_string()),
-          update};
+Misuse doubt_within(const TransactionId& inner) {
+  return Misuse{fmt::format(
+      "this update saved nothing, but transaction {} within its function may have committed: ask "
+      "for that one's outcome, and catch OutcomeUnknown inside the function",
+      inner.to_string())};
 }
+
+TransactionId last_committed() { return latest_commit; }
 
 void run_view(const std::shared_ptr<Client>& client, const Body& body,
               const std::optional<protocol::SnapshotName>& shared) {
@@ -186,7 +191,10 @@ std::optional<CommitNumber> run_update(const std::shared_ptr<Client>& client, co
       [&](const client::Lineage& lineage) {
         return std::make_shared<Attempt>(client, lineage, true);
       },
-      [&](Attempt& attempt) { commit = commit_and_settle(*client, attempt, start); });
+      [&](Attempt& attempt) {
+        commit = commit_and_settle(*client, attempt, start);
+        latest_commit = attempt.id();
+      });
   return commit;
 }
 
