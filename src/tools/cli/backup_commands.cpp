@@ -10,6 +10,7 @@
 #include "backup/restore.hpp"
 #include "backup/take.hpp"
 #include "backup/verify.hpp"
+#include "cli/exit_codes.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/streams.hpp"
 #include "dump/dump.hpp"
@@ -87,6 +88,47 @@ backup::Until parse_until(const std::string& text, const backup::RestoreOptions&
                            describe(times.back(), options)));
 }
 
+// For the forms of `strake lost` that change the database, each in many commits.
+template <class Steps>
+auto in_many_commits(Steps steps) {
+  constexpr std::string_view unfinished = "this may be partly done; run it again for the rest";
+  try {
+    return steps();
+  } catch (const Unavailable&) {
+    stop_midway(unfinished);
+  } catch (const OutcomeUnknown&) {
+    stop_midway(unfinished);
+  }
+}
+
+void report_losses(client::Client& client, bool erase) {
+  bool any = false;
+  // First, as a server that cannot set pages aside refuses this, and must not erase them.
+  const std::vector<std::string> aside = lost::list_aside(client);
+  for (const std::string& page : aside) write_output(fmt::format("Set aside: {}\n", page));
+  lost::find_losses(client, erase, ProgressBar("Reading").listener(), [&](const std::string& loss) {
+    any = true;
+    write_output(fmt::format("{}: {}\n", erase ? "Erased" : "Lost", printable(loss)));
+  });
+  if (any && erase) write_output("It is set aside, for --put-back or --give-up\n");
+  const auto revisions =
+      lost::find_damaged_revisions(client, ProgressBar("Reading revisions").listener());
+  for (const auto& [name, pages] : revisions) {
+    write_output(
+        fmt::format("Lost: revision \"{}\": {} of its old pages\n", printable(name), pages));
+  }
+  if (any && !erase) {
+    throw Corrupt(
+        "pages are damaged. Restore a backup, or go on without what is listed with --erase");
+  }
+  if (!revisions.empty()) {
+    throw Corrupt(
+        "revisions are damaged, though the present is not. Keep an earlier backup that has them, "
+        "and then `strake revision drop` each");
+  }
+  if (!any) write_output("No page is damaged\n");
+}
+
 }  // namespace
 
 void take_backup(const Target& target, const std::string& destination) {
@@ -134,32 +176,8 @@ void verify(const std::string& path) {
 
 void list_losses(const Target& target, bool erase) {
   const auto client = open_client(target, "strake lost");
-  bool any = false;
-  // First, as a server that cannot set pages aside refuses this, and must not erase them.
-  const std::vector<std::string> aside = lost::list_aside(*client);
-  for (const std::string& page : aside) write_output(fmt::format("Set aside: {}\n", page));
-  lost::find_losses(
-      *client, erase, ProgressBar("Reading").listener(), [&](const std::string& loss) {
-        any = true;
-        write_output(fmt::format("{}: {}\n", erase ? "Erased" : "Lost", printable(loss)));
-      });
-  if (any && erase) write_output("It is set aside, for --put-back or --give-up\n");
-  const auto revisions =
-      lost::find_damaged_revisions(*client, ProgressBar("Reading revisions").listener());
-  for (const auto& [name, pages] : revisions) {
-    write_output(
-        fmt::format("Lost: revision \"{}\": {} of its old pages\n", printable(name), pages));
-  }
-  if (any && !erase) {
-    throw Corrupt(
-        "pages are damaged. Restore a backup, or go on without what is listed with --erase");
-  }
-  if (!revisions.empty()) {
-    throw Corrupt(
-        "revisions are damaged, though the present is not. Keep an earlier backup that has them, "
-        "and then `strake revision drop` each");
-  }
-  if (!any) write_output("No page is damaged\n");
+  const auto report = [&] { report_losses(*client, erase); };
+  erase ? in_many_commits(report) : report();
 }
 
 void put_losses_back(const Target& target) {
@@ -170,14 +188,16 @@ void put_losses_back(const Target& target) {
     write_output(fmt::format("{}: {}\n", fate, printable(finding.what)));
   };
   const auto client = open_client(target, "strake lost");
-  if (!lost::put_back(*client, ProgressBar("Putting back").listener(), tell)) {
+  if (!in_many_commits(
+          [&] { return lost::put_back(*client, ProgressBar("Putting back").listener(), tell); })) {
     throw Corrupt("some is still set aside. Try again later, or give it up with --give-up");
   }
   write_output("Nothing is set aside\n");
 }
 
 void give_losses_up(const Target& target) {
-  lost::give_up(*open_client(target, "strake lost"), ProgressBar("Reading").listener());
+  const auto client = open_client(target, "strake lost");
+  in_many_commits([&] { lost::give_up(*client, ProgressBar("Reading").listener()); });
   write_output("Nothing is set aside\n");
 }
 

@@ -53,9 +53,22 @@ constexpr std::array kinds = {
     Kind{21, is<dump::BadDump>, "a line of the dump cannot be loaded"},
     Kind{22, is<CopiedFolder>,
          "the folder is a copy, or shares a part with another; see `strake adopt`"},
+    Kind{23, is<Incomplete>, "part of the work was done, or may have been, and it stands"},
 };
 
 }  // namespace
+
+void stop_midway(std::string_view what_stands) {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    if (is<Unavailable>(error) || is<OutcomeUnknown>(error)) {
+      throw Incomplete(fmt::format("{}. The last step failed: {}", what_stands, error.what()));
+    }
+    fmt::print(stderr, "strake: {}\n", what_stands);
+    throw;
+  }
+}
 
 int exit_code_of(const std::exception& error) {
   for (const Kind& kind : kinds) {

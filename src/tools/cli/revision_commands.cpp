@@ -7,6 +7,7 @@
 #include <strake/strake.hpp>
 
 #include "backup/restore.hpp"
+#include "cli/exit_codes.hpp"
 #include "cli/streams.hpp"
 
 namespace strake::cli {
@@ -146,16 +147,13 @@ void revert(const Target& target, const std::string& file, const std::string& re
       all = {all.revived + part.revived, all.rewritten + part.rewritten, all.erased + part.erased,
              part.stopped_after};
     }
-  } catch (const LimitExceeded& error) {
-    if (in_parts || to.id == 0) throw;
+  } catch (const std::exception& error) {
+    if (all.stopped_after > ObjectId{}) {
+      stop_midway("part of the file has been reverted; run this again for the rest");
+    }
+    if (in_parts || to.id == 0 || dynamic_cast<const LimitExceeded*>(&error) == nullptr) throw;
     throw LimitExceeded(fmt::format(
         "{}. With --in-parts, a large file is reverted in several commits", error.what()));
-  } catch (const Error&) {
-    if (all.stopped_after > ObjectId{}) {
-      fmt::print(stderr,
-                 "strake: part of the file has been reverted; run this again for the rest\n");
-    }
-    throw;
   }
   write_output(fmt::format("Reverted {} to {}: {} objects revived, {} rewritten and {} erased\n",
                            printable(file), printable(revision), all.revived, all.rewritten,

@@ -1,0 +1,37 @@
+"""A command that loses its server after a commit does not say that nothing was committed."""
+
+import subprocess
+
+from harness import BIN, HANG_TIME, MIB, Server, ending, make_objects, require, write
+from relay import Relay
+
+INCOMPLETE = 23  # An exit code.
+
+
+def cut_off(server, after_bytes, *arguments):
+    """Runs a command that gets only so many bytes from the server. Gives its code and output."""
+    relay = Relay(server)
+    relay.hold_after = after_bytes
+    command = [BIN / "strake", *arguments, "--url", relay.url]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    return ending(subprocess.Popen(command, text=True, **pipes), HANG_TIME)
+
+
+def test_revert_in_parts():
+    server = Server()
+    db = server.connect(timeout=HANG_TIME)
+    first, second = make_objects(db, 2, bytes(32 * MIB))  # Each fills a part.
+    db.create_revision("A")
+    write(db, first, b"new")
+    write(db, second, b"new")
+    code, output = cut_off(server, 48 * MIB, "revert", "parts", "--to", "A", "--in-parts")
+    sizes = db.view(lambda view: [view.size(first), view.size(second)])
+    require(sizes == [32 * MIB, 3], "one part of two to be reverted")
+    assert code == INCOMPLETE, output
+
+
+def test_giving_up_what_is_set_aside():
+    server = Server()
+    make_objects(server.connect(timeout=HANG_TIME), 4000, bytes(1000))
+    code, output = cut_off(server, MIB, "lost", "--give-up")  # It commits, and then reads all.
+    assert code == INCOMPLETE, output
