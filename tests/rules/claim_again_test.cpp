@@ -18,6 +18,13 @@ class ClaimAgain : public Stage {
     EXPECT_EQ(truth(id), before);
   }
 
+  // The guide's way to save after a loss.
+  void merge(std::initializer_list<ObjectId> ids) {
+    for (const ObjectId id : ids) a.read(id);
+    a.write(ids, "merged");
+  }
+  void on_another_thread(const Action& action) { a.start(action).get(); }
+
   Claim lost = a.db.claim(std::array{p, q});
 };
 
@@ -26,13 +33,13 @@ TEST_F(ClaimAgain, AWiderClaimInheritsTheCheckUntilItHasCausedClaimLost) {
   EXPECT_TRUE(wider.held());
   a.write({r}, "A");
   expect_refused(p);
-  a.write({p, q}, "merged");
+  merge({p, q});
 }
 
 TEST_F(ClaimAgain, ItInheritsTheCheckUntilHeldHasSaidFalse) {
   const Claim again = a.db.claim(p);
   EXPECT_FALSE(lost.held());
-  a.write({p}, "merged");
+  merge({p});
   expect_refused(q);
 }
 
@@ -49,7 +56,7 @@ TEST_F(ClaimAgain, ItKeepsTheCheckOfAClaimThatItIsAssignedTo) {
   lost = a.db.claim(std::array{p, r});
   a.write({q}, "no longer claimed");
   expect_refused(p);
-  a.write({p}, "merged");
+  merge({p});
 }
 
 TEST_F(ClaimAgain, ClaimLostFromAnOlderAndWiderClaimDoesNotTellOfALaterOne) {
@@ -61,7 +68,7 @@ TEST_F(ClaimAgain, ClaimLostFromAnOlderAndWiderClaimDoesNotTellOfALaterOne) {
   of_p = a.db.claim(p);
   expect_refused(q);
   expect_refused(p);
-  a.write({p}, "merged");
+  merge({p});
 }
 
 TEST_F(ClaimAgain, AnInheritedCheckEndsWithTheLastClaimOfTheObject) {
@@ -75,11 +82,12 @@ TEST_F(ClaimAgain, AnInheritedCheckEndsWithTheLastClaimOfTheObject) {
 
 TEST_F(ClaimAgain, TheLossOfTheHeirTellsOfTheEarlierLossToo) {
   const Claim second = a.db.claim(p);
+  lost = {};
   restart_server();
   pass(2 * lease);
   EXPECT_FALSE(second.held());
   const Claim third = a.db.claim(p);
-  a.write({p}, "merged");
+  merge({p});
 }
 
 TEST_F(ClaimAgain, BeingToldEndsNothingWithoutANewClaim) {
@@ -117,9 +125,11 @@ TEST_F(ClaimAgain, ASaveOrAReleaseOfTheNewClaimEndsTheCheckForGood) {
   expect_refused(p);
   {
     const Claim dropped = a.db.claim(p);
-    a.write({p}, "merged");
+    merge({p});
   }
-  a.db.claim(q).release();
+  Claim released = a.db.claim(q);
+  a.read(q);
+  released.release();
   b.write({p, q}, "B again");
   a.write({p, q}, "unchecked");
 }
@@ -136,8 +146,123 @@ TEST_F(ClaimAgain, EitherOfTwoNewClaimsIsEnough) {
   for (const ObjectId id : {p, q}) {
     std::array claims{a.db.claim(id), a.db.claim(id)};
     claims.at(id == p ? 0 : 1) = {};
-    a.write({id}, "merged");
+    merge({id});
   }
+}
+
+TEST_F(ClaimAgain, KA10EachChangedObjectStaysCheckedUntilItIsReadAgain) {
+  EXPECT_FALSE(lost.held());
+  lost = a.db.claim(std::array{p, q});
+  expect_refused(p);
+  expect_refused(p);
+  merge({p});
+  expect_refused(q);
+  merge({q});
+}
+
+TEST_F(ClaimAgain, KA10ReleasingTheNewClaimDoesNotStandForARead) {
+  expect_refused(p);
+  a.db.claim(p).release();
+  expect_refused(p);
+}
+
+TEST_F(ClaimAgain, KA10EveryWayToReadTheBytesCounts) {
+  std::array<std::byte, 1> first{};
+  const std::array<Action, 4> reads{
+      [&] { a.db.view([&](View& view) { std::ignore = view.find(p); }); },
+      [&] { a.db.view([&](View& view) { std::ignore = view.read_range(p, 0, first); }); },
+      [&] { a.db.view([&](View& view) { return std::ranges::distance(view.scan(file)); }); },
+      [&] { a.db.update([&](Transaction& txn) { std::ignore = txn.read_for_update(p); }); }};
+  std::string edit;
+  for (const std::size_t size : {1U, 100'000U}) {
+    for (const Action& read : reads) {
+      restart_server();
+      b.write({p}, edit.append(size, 'B'));
+      lost = a.db.claim(p);
+      expect_refused(p);
+      read();
+      a.write({p}, "merged");
+    }
+  }
+}
+
+TEST_F(ClaimAgain, KA10NothingElseCounts) {
+  const Revision old = b.db.create_revision("old");
+  b.write({p}, "B again");
+  EXPECT_FALSE(lost.held());
+  const Claim again = a.db.claim(p);
+  const auto read_old = [&] { a.db.view([&](View& view) { get(view, p); }, old); };
+  read_old();
+  const auto save = [&](Transaction& txn) {
+    txn.prefetch({&p, 1});
+    EXPECT_TRUE(txn.contains(p));
+    txn.patch(p, txn.size(p), bytes_of("draft"));
+    set(txn, p, "draft");
+    get(txn, p);
+  };
+  EXPECT_THROW(a.db.update(save), ClaimLost);
+  a.read(p);
+  read_old();  // As a merge may, for the version that both edits began with.
+  a.db.update(save);
+}
+
+TEST_F(ClaimAgain, KA10AnErasedObjectCanBeRevivedOnlyAfterARelease) {
+  b.db.update([&](Transaction& txn) { txn.erase(p); });
+  const auto revive = [&] { a.db.update([&](Transaction& txn) { txn.create_at(p, {}); }); };
+  EXPECT_THROW(revive(), ClaimLost);
+  EXPECT_THROW(std::ignore = a.db.claim(p), NotFound);
+  lost.release();
+  revive();
+}
+
+TEST_F(ClaimAgain, KA10OnlyTheThreadThatClaimsOrSavesCanReadForIt) {
+  on_another_thread([&] { expect_refused(p); });
+  const Claim again = a.db.claim(std::array{p, q});
+  on_another_thread([&] { a.read(p); });
+  expect_refused(p);
+  on_another_thread([&] { expect_refused(p); });
+  on_another_thread([&] { merge({p}); });
+  a.read(q);
+  on_another_thread([&] { a.write({q}, "merged"); });
+}
+
+TEST_F(ClaimAgain, KA10AThreadThatWasToldMayLeaveTheMergeToAnother) {
+  expect_refused(p);
+  Claim again;
+  on_another_thread([&] {
+    again = a.db.claim(p);
+    a.read(p);
+  });
+  a.write({p}, "merged");
+}
+
+TEST_F(ClaimAgain, KA10AnotherThreadsClaimExcusesOnlyItself) {
+  Claim panel;
+  on_another_thread([&] {
+    panel = a.db.claim(p);
+    a.reset(to_client);
+    pass(1s);
+    EXPECT_FALSE(panel.held());
+    panel = a.db.claim(p);
+    a.read(p);
+  });
+  a.read(p);
+  expect_refused(p);
+}
+
+TEST_F(ClaimAgain, KA10AnotherThreadsMergeLeavesTheEditorsDraftChecked) {
+  Claim panel;
+  on_another_thread([&] {
+    expect_refused(p);
+    panel = a.db.claim(p);
+    merge({p});
+    a.write({p}, "merged, and painted");
+  });
+  expect_refused(p);
+  expect_refused(p);
+  lost = a.db.claim(p);
+  expect_refused(p);
+  merge({p});
 }
 
 TEST_F(ClaimAgain, AnInheritedCheckPassesWhatNobodyElseHasChanged) {

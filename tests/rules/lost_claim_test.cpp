@@ -102,6 +102,7 @@ TEST_F(LostClaim, W2EndsWithAReleaseOrWithClaimLostAndAnotherClaim) {
   b.write({p, q}, "B");
   const Claim again = a.db.claim(p);
   EXPECT_THROW(a.write({p}, "A"), ClaimLost);
+  a.read(p);
   a.write({p}, "A");
   EXPECT_THROW(a.write({q}, "A"), ClaimLost);
   first.release();
@@ -225,6 +226,7 @@ TEST_F(LostClaim, AB2StopsASaveOverTheUndoOfAnEditThatItHasRead) {
     EXPECT_EQ(truth(p), "0");
     const Claim again = a.db.claim(p);
     restart_server();
+    a.read(p);
     a.write({p}, "0");
   }
 }

@@ -46,7 +46,9 @@ class Link final : public client::Link {
   void wait(std::unique_lock<std::mutex>& lock, Time deadline) override;
   void wake() override { woken_.notify(station_.wake_latency); }
   [[nodiscard]] bool interrupted() override { return station_.interrupted; }
-  [[nodiscard]] const void* thread() override { return scheduler_.current_task(); }
+  [[nodiscard]] const void* thread() override {
+    return std::bit_cast<const void*>(scheduler_.current_task()->number);
+  }
 
  private:
   void tick_later();

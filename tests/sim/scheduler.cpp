@@ -33,6 +33,7 @@ void Scheduler::run_one() {
 
 std::shared_ptr<Task> Scheduler::spawn(Machine& machine, Action body) {
   auto task = std::make_shared<Task>();
+  task->number = ++tasks_;
   task->machine = &machine;
   task->fiber.emplace(std::move(body));
   ++running_tasks_;

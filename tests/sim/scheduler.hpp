@@ -19,6 +19,7 @@ class Machine;
 
 // A simulated thread.
 struct Task {
+  std::uintptr_t number = 1;  // No other task of its scheduler ever has it.
   Machine* machine = nullptr;
   std::optional<Fiber> fiber;  // The program's own stack has none.
   std::uint64_t wakings = 0;
@@ -88,6 +89,7 @@ class Scheduler {
   Dice dice_;
   Duration now_{};
   std::uint64_t posted_ = 0;
+  std::uintptr_t tasks_ = 1;
   std::vector<Event> events_;  // A heap.
   std::shared_ptr<Task> main_ = std::make_shared<Task>();
   std::shared_ptr<Task> current_ = main_;

@@ -68,7 +68,7 @@ CheckOutNumber Database::check_out(std::span<const ObjectId> objects, std::span<
     open.work.check_out_terms().change = take;
     take.files_read = true;  // By any rerun.
   };
-  api::run_update(client(), body, {.label = take.label});
+  client()->take_check_out(take, [&] { api::run_update(client(), body, {.label = take.label}); });
   return take.number;
 }
 
@@ -85,7 +85,13 @@ CheckOutNumber Database::check_out(FileId file, std::string_view label) {
 }
 
 void Database::check_in(CheckOutNumber number) {
-  end_check_out(client(), protocol::CheckIn{number});
+  try {
+    end_check_out(client(), protocol::CheckIn{number});
+  } catch (const NotFound&) {
+    client_->note_check_in(number);
+    throw;
+  }
+  client_->note_check_in(number);
 }
 
 void Database::break_check_out(CheckOutNumber number) {

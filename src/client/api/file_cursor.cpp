@@ -24,12 +24,14 @@ const Entry* FileCursor::next() {
     entry_ = {object_id(step_.id, object->serial), object->bytes};
     if (entry_.id <= after_) continue;
     const bool changed = began_.has_changed(entry_.id);
-    if (!changed && object->kind == Kind::plain) return &entry_;
-    if (changed) object = work_->find(entry_.id);
-    if (!object || object->kind == Kind::internal) continue;
-    copy_ = {};
-    copy_ = object->kind == Kind::stub ? read_large(*object) : Buffer::copy(object->bytes);
-    entry_.bytes = copy_.bytes();
+    if (changed || object->kind != Kind::plain) {
+      if (changed) object = work_->find(entry_.id);
+      if (!object || object->kind == Kind::internal) continue;
+      copy_ = {};
+      copy_ = object->kind == Kind::stub ? read_large(*object) : Buffer::copy(object->bytes);
+      entry_.bytes = copy_.bytes();
+    }
+    work_->note_read(entry_.id, *object);
     return &entry_;
   }
 }

@@ -25,9 +25,11 @@ class Objects {
     return present(id, work_->find_for_update(id));
   }
 
-  // The user's bytes, which last until release().
+  // The user's bytes, for the program. They last until release().
   [[nodiscard]] Bytes bytes(ObjectId id, const Object& stored) {
-    return stored.kind == Kind::plain ? stored.bytes : assemble(id, stored.bytes);
+    const Bytes all = stored.kind == Kind::plain ? stored.bytes : assemble(id, stored.bytes);
+    work_->note_read(id, stored);
+    return all;
   }
   [[nodiscard]] std::uint64_t size(ObjectId id) const;
   [[nodiscard]] std::size_t read_range(ObjectId id, std::uint64_t offset,

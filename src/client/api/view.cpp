@@ -108,7 +108,10 @@ bool View::contains(ObjectId id) { return attempt().open().objects.find(id).has_
 std::uint64_t View::size(ObjectId id) { return attempt().open().objects.size(id); }
 
 std::size_t View::read_range(ObjectId id, std::uint64_t offset, std::span<std::byte> into) {
-  return attempt().open().objects.read_range(id, offset, into);
+  Attempt::Open& open = attempt().open();
+  const std::size_t count = open.objects.read_range(id, offset, into);
+  open.work.note_read(id, open.objects.get(id));
+  return count;
 }
 
 void View::prefetch(std::span<const ObjectId> ids) { attempt().open().objects.prefetch(ids); }

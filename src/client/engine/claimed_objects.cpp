@@ -12,6 +12,8 @@ namespace {
 
 constexpr ClaimedObjects::Digest no_object{0, 0};
 constexpr ClaimedObjects::Digest unknown_object{0, 1};
+// For each object. A thread that is forgotten has to read again.
+constexpr std::size_t most_readers = 256;
 
 // The entries of every claim on the object.
 auto entries_of(auto& known, ObjectId first, ObjectId last) {
@@ -36,6 +38,17 @@ bool ClaimedObjects::Sightings::differ_after(const Version& version) const {
   return (newest_.digest != version.digest ? newest_.state : other_) > version.state;
 }
 
+bool ClaimedObjects::Known::differs_from(const Digest& found) const {
+  return expected && (expected->digest != found || sightings.differ_after(*expected));
+}
+
+bool ClaimedObjects::Known::is_known_to(Thread thread, const Digest& found) const {
+  const auto reader = std::ranges::find(readers, thread, &Reader::thread);
+  const bool has_read = reader != readers.end();
+  if (has_read && reader->newest.digest == found) return true;
+  return !differs_from(found) && (!merged || (has_read && reader->merged));
+}
+
 ClaimedObjects::Digest ClaimedObjects::digest_of(const std::optional<Object>& object,
                                                  std::uint64_t history) {
   if (!object) return no_object;
@@ -46,10 +59,11 @@ ClaimedObjects::Digest ClaimedObjects::digest_of(const std::optional<Object>& ob
   return {hash.low64, hash.high64};
 }
 
-void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects) {
+void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects, Thread thread) {
   const std::size_t most = known_.size() + objects.size();
   if (ended_.capacity() < most) ended_.reserve(std::max(most, 2 * ended_.capacity()));
   Claim& added = claims_[claim];
+  added.thread = thread;
   added.objects.assign(objects.begin(), objects.end());
   added.hash = boost::hash_unordered_range(objects.begin(), objects.end());
   for (const ObjectId id : objects) added.entries += known_.try_emplace({id, claim}).second ? 1 : 0;
@@ -67,30 +81,57 @@ void ClaimedObjects::fill(protocol::Key claim, const Reading& reading) {
   }
 }
 
-void ClaimedObjects::note_told(protocol::Key claim, const IsHeld& is_held) noexcept {
+void ClaimedObjects::note_told(protocol::Key claim, Thread thread) noexcept {
   Claim* lost = find_in(claims_, claim);
-  if (lost == nullptr || std::exchange(lost->told, true)) return;
+  if (lost == nullptr || (lost->thread == thread ? lost->own_thread_told : lost->told) != not_yet) {
+    return;
+  }
   ++now_;
+  const auto tell = [&](Claim& one) {
+    one.told = std::min(one.told, now_);
+    if (one.thread == thread) one.own_thread_told = std::min(one.own_thread_told, now_);
+  };
+  tell(*lost);
   for (const ObjectId id : lost->objects) {
-    for (auto& [entry, known] : entries_of(known_, id)) {
-      if (entry.second <= claim && known.given != not_yet && !is_held(entry.second)) {
-        known.told = std::min(known.told, now_);
-      }
+    for (const auto& [entry, known] : entries_of(known_, id)) {
+      if (entry.second < claim && known.parted != not_yet) tell(*find_in(claims_, entry.second));
     }
   }
 }
 
+void ClaimedObjects::note_read(ObjectId id, const Version& version, Thread thread) {
+  for (auto& [entry, known] : entries_of(known_, id)) {
+    std::vector<Reader>& readers = known.readers;
+    const auto reader = std::ranges::find(readers, thread, &Reader::thread);
+    if (reader == readers.end()) {
+      if (readers.size() == most_readers) readers.erase(readers.begin());
+      readers.push_back({thread, version});
+    } else if (version.state >= reader->newest.state) {
+      reader->newest = version;
+    }
+  }
+}
+
+bool ClaimedObjects::any_lost(const IsHeld& is_held) const {
+  return std::ranges::any_of(claims_, [&](const auto& claim) { return !is_held(claim.first); });
+}
+
 void ClaimedObjects::remove(protocol::Key claim, Parting parting,
-                            std::optional<std::uint64_t> held_in) noexcept {
-  const Claim* gone = find_in(claims_, claim);
+                            std::optional<std::uint64_t> held_in, Thread thread) noexcept {
+  Claim* gone = find_in(claims_, claim);
   if (gone == nullptr) return;
   const bool released = parting == Parting::released;
+  if (!released) gone->thread = thread;
   ++now_;
   for (const ObjectId id : gone->objects) {
     Known* own = find_in(known_, Entry{id, claim});
     if (own == nullptr) continue;
     for (auto& [entry, known] : entries_of(known_, id)) {
-      if (released && entry.second < claim && known.told < own->given) end(entry, known);
+      if (released && entry.second < claim && own->expected &&
+          find_in(claims_, entry.second)->told < own->given &&
+          is_ended_by({id, claim}, entry, own->expected->digest, thread)) {
+        end(entry, known);
+      }
     }
     own->parted = now_;
     own->held_in = held_in;
@@ -111,14 +152,35 @@ void ClaimedObjects::note_never_lost(protocol::Key claim) noexcept {
   }
 }
 
-bool ClaimedObjects::has_heir(const Entry& entry, Moment at) const {
+template <class Test>
+bool ClaimedObjects::any_heir(const Entry& entry, Moment at, Test test) const {
   return std::ranges::any_of(entries_of(known_, entry.first), [&](const auto& other) {
-    return other.first > entry && other.second.given <= at && at < other.second.parted;
+    return other.first > entry && other.second.given <= at && at < other.second.parted &&
+           test(other.first);
   });
 }
 
+bool ClaimedObjects::has_heir(const Entry& entry, Moment at) const {
+  return any_heir(entry, at, [](const Entry& /*heir*/) { return true; });
+}
+
+bool ClaimedObjects::is_ended_by(const Entry& heir, const Entry& entry, const Digest& found,
+                                 Thread thread) const {
+  const auto thread_of = [&](const Entry& one) { return find_in(claims_, one.second)->thread; };
+  const Claim& lost = *find_in(claims_, entry.second);
+  const Known& known = *find_in(known_, entry);
+  const Moment given = find_in(known_, heir)->given;
+  // Another thread's claim may be for an edit of its own. It speaks for the lost claim only if
+  // that one's thread knew of the loss, and has not claimed again itself.
+  const auto is_own = [&](const Entry& one) { return thread_of(one) == lost.thread; };
+  if (!is_own(heir) && (given < lost.own_thread_told || any_heir(entry, now_, is_own)))
+    return false;
+  return known.is_known_to(thread_of(heir), found) ||
+         (lost.told < given && known.is_known_to(thread, found));
+}
+
 // An older check refuses all that a later one would. But it stands for that only if their claims
-// have the same objects, since ClaimLost for any of its objects ends it.
+// have the same objects and thread, and so are told together from now on.
 void ClaimedObjects::prune(ObjectId id) {
   const auto entries = entries_of(known_, id);
   const auto is_left = [](const Known& known) {
@@ -126,13 +188,14 @@ void ClaimedObjects::prune(ObjectId id) {
   };
   const auto has_stand_in = [&](const Entry& entry) {
     return std::ranges::any_of(entries, [&](const auto& older) {
-      return older.first < entry && is_left(older.second) &&
-             find_in(claims_, older.first.second)->hash == find_in(claims_, entry.second)->hash;
+      const Claim& first = *find_in(claims_, older.first.second);
+      const Claim& later = *find_in(claims_, entry.second);
+      return older.first < entry && is_left(older.second) && first.hash == later.hash &&
+             first.thread == later.thread && (first.told == not_yet || later.told != not_yet);
     });
   };
   for (auto& [entry, known] : entries) {
-    if (is_left(known) &&
-        (known.told != not_yet || !has_heir(entry, now_) || has_stand_in(entry))) {
+    if (is_left(known) && (!has_heir(entry, now_) || has_stand_in(entry))) {
       end(entry, known);
     }
   }
@@ -239,22 +302,30 @@ void ClaimedObjects::apply(const OwnCommit& commit, const std::optional<Verdict>
 
 std::vector<ClaimedObjects::Entry> ClaimedObjects::to_check(std::span<const Redo> parts,
                                                             Moment began, std::uint64_t session,
-                                                            const IsHeld& is_held) {
+                                                            const IsHeld& is_held) const {
   std::vector<Entry> entries;
-  ++now_;
   for_each_changed(parts, [&](const Entry& entry) {
-    Known& known = known_.at(entry);
+    const Known& known = known_.at(entry);
     if (known.ended <= began || known.held_in == session || is_held(entry.second)) return;
-    if (known.told <= began && has_heir(entry, began)) return end(entry, known);
     entries.push_back(entry);
   });
   return entries;
 }
 
-bool ClaimedObjects::changed(const Entry& entry, const Digest& found) const {
-  const Known& known = known_.at(entry);
-  return known.expected &&
-         (known.expected->digest != found || known.sightings.differ_after(*known.expected));
+bool ClaimedObjects::admit(const Entry& entry, const Digest& found, Moment began, Thread saver) {
+  Known& known = known_.at(entry);
+  const Claim& lost = claims_.at(entry.second);
+  const auto ends_it = [&](const Entry& heir) { return is_ended_by(heir, entry, found, saver); };
+  if (lost.told <= began && any_heir(entry, began, ends_it)) {
+    ++now_;
+    end(entry, known);
+    return true;
+  }
+  if (!known.merged && !known.differs_from(found)) return true;
+  const Moment told = saver == lost.thread ? lost.own_thread_told : lost.told;
+  if (began < told || !has_heir(entry, began) || !known.is_known_to(saver, found)) return false;
+  known.merged = std::ranges::find(known.readers, saver, &Reader::thread)->merged = true;
+  return true;
 }
 
 }  // namespace strake::client

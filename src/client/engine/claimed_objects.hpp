@@ -20,8 +20,9 @@ namespace strake::client {
 // The rule: a commit is checked against every lost claim on what it writes, as the claims stood
 // when it began. A claim's *heir* is any later claim of the object that the program has.
 //
-// 1. An heir lifts the check only if the program has been told of the loss. That is for good once
-//    a commit has relied on it, or an heir that was taken after the telling has been released.
+// 1. A save may replace another's change only if the lost claim has told of its loss, has an heir,
+//    and the object has been read again: by the thread that saves, or the one that claimed again.
+//    The check then ends, unless the lost claim's own thread may know nothing of all this.
 // 2. Releasing a claim ends its check. Dropping it, by destruction or assignment, leaves the check
 //    to its heirs, and it ends with the last of them.
 class ClaimedObjects {
@@ -33,6 +34,10 @@ class ClaimedObjects {
     CommitNumber commit = 0;
     auto operator<=>(const State&) const = default;
   };
+  struct Version {
+    State state;
+    Digest digest{};
+  };
   // What a claim's objects held in one state, in the order of add().
   struct Reading {
     State state;
@@ -42,6 +47,7 @@ class ClaimedObjects {
   using IsHeld = std::function<bool(protocol::Key)>;
   // Orders what the program does with its claims, and the beginnings of its commits.
   using Moment = std::uint64_t;
+  using Thread = const void*;  // As from Link::thread().
   using Entry = std::pair<ObjectId, protocol::Key>;
   enum class Parting : std::uint8_t { released, dropped };
   // What a commit leaves under an id.
@@ -52,13 +58,17 @@ class ClaimedObjects {
   [[nodiscard]] bool knows(ObjectId id) const;
   [[nodiscard]] bool empty() const { return known_.empty(); }
   // Call once the claim is granted. From then on it follows this connection's commits.
-  void add(protocol::Key claim, std::span<const ObjectId> objects);
+  void add(protocol::Key claim, std::span<const ObjectId> objects, Thread thread);
   // Gives what was read after add(). From then on the program has the claim.
   void fill(protocol::Key claim, const Reading& reading);
-  // The program has learned that the claim is lost, and so are those whose checks it inherited.
-  void note_told(protocol::Key claim, const IsHeld& is_held) noexcept;
+  // The thread has learned that the claim is lost, and so are the dropped ones that it is heir to.
+  void note_told(protocol::Key claim, Thread thread) noexcept;
+  // The program's thread has been given what the object held in that state.
+  void note_read(ObjectId id, const Version& version, Thread thread);
+  [[nodiscard]] bool any_lost(const IsHeld& is_held) const;
   // `held_in` is the present session, if that has the claim for all that the client has heard.
-  void remove(protocol::Key claim, Parting parting, std::optional<std::uint64_t> held_in) noexcept;
+  void remove(protocol::Key claim, Parting parting, std::optional<std::uint64_t> held_in,
+              Thread thread) noexcept;
   // That session has answered since, so the claim was never lost, and no commit checks it.
   void note_never_lost(protocol::Key claim) noexcept;
 
@@ -81,17 +91,13 @@ class ClaimedObjects {
   // What a commit of `parts` must check, in order, if it began at that pinned moment, and goes
   // out in `session`.
   [[nodiscard]] std::vector<Entry> to_check(std::span<const Redo> parts, Moment began,
-                                            std::uint64_t session, const IsHeld& is_held);
-  // Whether someone else has changed the object, given what it holds now.
-  [[nodiscard]] bool changed(const Entry& entry, const Digest& found) const;
+                                            std::uint64_t session, const IsHeld& is_held) const;
+  // Whether one of those lets that commit, by `saver`, replace what the object holds now.
+  [[nodiscard]] bool admit(const Entry& entry, const Digest& found, Moment began, Thread saver);
 
  private:
   static constexpr Moment not_yet = ~Moment{0};
 
-  struct Version {
-    State state;
-    Digest digest{};
-  };
   // What the server has sent of an object. Only a save judges it, since until then it may be the
   // work of an own commit that is unanswered.
   class Sightings {
@@ -103,13 +109,23 @@ class ClaimedObjects {
     Version newest_;
     State other_;  // The newest in which it had another digest than that.
   };
+  struct Reader {
+    Thread thread{};
+    Version newest;       // That it has read.
+    bool merged = false;  // It has since been let save over another's change.
+  };
   struct Known {
+    [[nodiscard]] bool differs_from(const Digest& found) const;
+    // Whether a draft that the thread holds has had the chance to take in others' changes.
+    [[nodiscard]] bool is_known_to(Thread thread, const Digest& found) const;
+
     std::optional<Version> expected;  // Nothing until the object has been read.
     Sightings sightings;
+    std::vector<Reader> readers;
+    bool merged = false;      // By any of those, so `expected` has another's change in it.
     Moment given = not_yet;   // The program has the claim from then...
     Moment parted = not_yet;  // ...until then.
-    Moment told = not_yet;
-    Moment ended = not_yet;  // Commits that begin from then on do not check it.
+    Moment ended = not_yet;   // Commits that begin from then on do not check it.
     // The session that seemed to have it at its parting. A commit that this takes proves it right.
     std::optional<std::uint64_t> held_in;
   };
@@ -117,7 +133,9 @@ class ClaimedObjects {
     std::vector<ObjectId> objects;
     std::size_t hash = 0;     // Of those.
     std::size_t entries = 0;  // In `known_`.
-    bool told = false;
+    Thread thread{};          // That took it, or else that dropped it.
+    Moment told = not_yet;
+    Moment own_thread_told = not_yet;
   };
   struct OwnCommit {
     TransactionId id;
@@ -128,7 +146,12 @@ class ClaimedObjects {
 
   template <class Each>
   void for_each_changed(std::span<const Redo> parts, Each each) const;
+  template <class Test>
+  [[nodiscard]] bool any_heir(const Entry& entry, Moment at, Test test) const;
   [[nodiscard]] bool has_heir(const Entry& entry, Moment at) const;
+  // Whether the heir ends the entry's check for good, as `thread` saves or releases the heir.
+  [[nodiscard]] bool is_ended_by(const Entry& heir, const Entry& entry, const Digest& found,
+                                 Thread thread) const;
   // Ends the checks of an object that dropped claims have no reason to leave behind.
   void prune(ObjectId id);
   void end(const Entry& entry, Known& known);

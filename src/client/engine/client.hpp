@@ -1,4 +1,5 @@
 #pragma once
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -16,6 +17,7 @@
 #include "engine/pace.hpp"
 #include "engine/search.hpp"
 #include "engine/session.hpp"
+#include "engine/taken_check_outs.hpp"
 
 namespace strake::client {
 
@@ -70,6 +72,10 @@ class Client final : private Link::Listener {
   [[nodiscard]] bool holds(protocol::Key claim);
   void release(protocol::Key claim,
                ClaimedObjects::Parting parting = ClaimedObjects::Parting::released) noexcept;
+
+  // Calls `commit`, which takes the check-out and sets its number. Later commits rely on it.
+  void take_check_out(const protocol::TakeCheckOut& take, const std::function<void()>& commit);
+  void note_check_in(CheckOutNumber number) noexcept;
 
   [[nodiscard]] OpenUploads& uploads() { return uploads_; }
   [[nodiscard]] Counters counters();
@@ -201,10 +207,22 @@ class Client final : private Link::Listener {
   [[nodiscard]] bool has_claim(protocol::Key claim) const STRAKE_REQUIRES(client_mutex);
   // Call as the program is about to get ClaimLost, or false from held().
   void tell_of_loss(protocol::Key claim) STRAKE_REQUIRES(client_mutex);
+  void look_for_lost_claims() STRAKE_REQUIRES(client_mutex);
   // Says whether the server had to be told.
   bool give_up(protocol::Key claim) noexcept STRAKE_REQUIRES(client_mutex);
   // Learns how the unanswered commits to claimed objects ended.
   void settle_claimed(Lock& lock) STRAKE_REQUIRES(client_mutex);
+  // Nothing if the id's history has been discarded.
+  [[nodiscard]] std::optional<Verdict> verdict_if_any(Lock& lock, const TransactionId& id)
+      STRAKE_REQUIRES(client_mutex);
+  // As in TakenCheckOuts. It may unlock to ask for files, so `taken` must be a copy.
+  [[nodiscard]] std::optional<ObjectId> covered(Lock& lock, const TakenCheckOuts::Taken& taken,
+                                                const TakenCheckOuts::Objects& written)
+      STRAKE_REQUIRES(client_mutex);
+  // Those of the check-outs that the server no longer has.
+  [[nodiscard]] std::vector<CheckOutNumber> ended_among(Lock& lock,
+                                                        std::vector<CheckOutNumber> numbers)
+      STRAKE_REQUIRES(client_mutex);
 
   std::unique_ptr<Link> link_;
   const Settings settings_;
@@ -223,6 +241,9 @@ class Client final : private Link::Listener {
   // From then on, it looks at each object before its first add.
   bool an_add_missed_ STRAKE_GUARDED_BY(client_mutex) = false;
   ClaimedObjects claimed_ STRAKE_GUARDED_BY(client_mutex);
+  // Only then are the program's reads noted, which takes the mutex.
+  std::atomic<bool> has_lost_claims_ = false;
+  TakenCheckOuts check_outs_ STRAKE_GUARDED_BY(client_mutex);
   std::vector<Watcher*> watchers_with_bells_ STRAKE_GUARDED_BY(client_mutex);
   // From its first claim on.
   std::optional<std::uint64_t> identity_ STRAKE_GUARDED_BY(client_mutex);

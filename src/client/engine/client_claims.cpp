@@ -44,7 +44,7 @@ protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string
 bool Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
                    const std::function<ClaimedObjects::Reading()>& read) {
   Lock lock(mutex_);
-  claimed_.add(claim, objects);
+  claimed_.add(claim, objects, link_->thread());
   // The claim does not stop these, and has missed their sending, so the read must follow them.
   Time until = deadline();
   for (const auto& commit : current_ ? current_->session.commits_under_way() : Calls{}) {
@@ -86,6 +86,7 @@ bool Client::holds(protocol::Key claim) {
       case Echo::missing:
         if (link_->interrupted()) return false;  // The caller raises, and so tells nobody.
         give_up(claim);
+        look_for_lost_claims();
     }
   }
   tell_of_loss(claim);
@@ -94,17 +95,22 @@ bool Client::holds(protocol::Key claim) {
 
 void Client::tell_of_loss(protocol::Key claim) {
   // An interrupted caller raises something else, and so tells nobody.
-  if (!link_->interrupted())
-    claimed_.note_told(claim, [this](auto key) {
-      client_mutex.assume_held();
-      return has_claim(key);
-    });
+  if (!link_->interrupted()) claimed_.note_told(claim, link_->thread());
+}
+
+void Client::look_for_lost_claims() {
+  has_lost_claims_ = claimed_.any_lost([this](protocol::Key key) {
+    client_mutex.assume_held();
+    return has_claim(key);
+  });
 }
 
 void Client::release(protocol::Key claim, ClaimedObjects::Parting parting) noexcept {
   Lock lock(mutex_);
   claimed_.remove(claim, parting,
-                  has_claim(claim) ? std::optional(counters_.sessions) : std::nullopt);
+                  has_claim(claim) ? std::optional(counters_.sessions) : std::nullopt,
+                  link_->thread());
+  if (has_lost_claims_) look_for_lost_claims();
   // Wait, so that whoever is told of the release next finds the objects free.
   if (give_up(claim) && !timed_out_ && ping(lock) != Echo::missing) claimed_.note_never_lost(claim);
 }
@@ -136,16 +142,16 @@ void Client::identify() {
         [&]() STRAKE_REQUIRES(client_mutex) { std::ignore = ask(protocol::Identify{*identity_}); });
 }
 
-void Client::settle_claimed(Lock& lock) {
-  while (const auto id = claimed_.doubt()) {
-    std::optional<Verdict> verdict;
-    try {
-      verdict = insist<Verdict>(lock, protocol::AskOutcome{*id});
-    } catch (const HistoryDiscarded&) {
-      verdict.reset();
-    }
-    claimed_.settle(*id, verdict);
+std::optional<Verdict> Client::verdict_if_any(Lock& lock, const TransactionId& id) {
+  try {
+    return insist<Verdict>(lock, protocol::AskOutcome{id});
+  } catch (const HistoryDiscarded&) {
+    return std::nullopt;
   }
+}
+
+void Client::settle_claimed(Lock& lock) {
+  while (const auto id = claimed_.doubt()) claimed_.settle(*id, verdict_if_any(lock, *id));
 }
 
 }  // namespace strake::client

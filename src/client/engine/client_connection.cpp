@@ -99,6 +99,7 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
       Current{.session = {cache_, welcome, greeted}, .next_sequence = link_->random() >> 24});
   pace_.note_handshake(now() - greeted);
   ++counters_.sessions;
+  look_for_lost_claims();
   identify();
 }
 

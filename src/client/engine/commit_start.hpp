@@ -14,6 +14,7 @@ class CommitStart {
     if (!moment_) return;
     const Client::Lock lock(client_.mutex_);
     client_.claimed_.unpin(*moment_);
+    if (client_.has_lost_claims_) client_.look_for_lost_claims();
   }
 
   // Call first in each commit. It gives nothing while there is no claim to check.

@@ -1,4 +1,6 @@
 #pragma once
+#include <atomic>
+#include <bit>
 #include <mutex>
 #include <string>
 
@@ -60,10 +62,11 @@ class Link {
   virtual void wake() = 0;
   // Whether the calling thread is to give up as though its time had run out, as after Ctrl-C.
   [[nodiscard]] virtual bool interrupted() { return Unattended::abandoned(); }
-  // Tells the calling thread from every other.
+  // Tells the calling thread from every other, even one that has ended. It points to nothing.
   [[nodiscard]] virtual const void* thread() {
-    static thread_local const char token = 0;
-    return &token;
+    static std::atomic<std::uintptr_t> threads = 0;
+    static thread_local const std::uintptr_t number = ++threads;
+    return std::bit_cast<const void*>(number);
   }
 };
 

@@ -41,6 +41,12 @@ class Work {
                                                                  : find_in_update(id);
   }
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id);
+  // Call as the program is given the object's bytes, or some of them.
+  void note_read(ObjectId id, const Object& stored) {
+    if (client_.has_lost_claims_.load(std::memory_order_relaxed)) [[unlikely]] {
+      note_read_after_loss(id, stored);
+    }
+  }
   // For hints: in an update it takes no lock, and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
   // Likewise, but none that is older than anything that the update has read.
@@ -204,8 +210,20 @@ class Work {
   // Reads the ids that it presumed free and has not written. The server checks those that it has.
   void lock_presumed_ids();
   void take_serials(Lock& lock, PageId page) STRAKE_REQUIRES(client_mutex);
+  void note_read_after_loss(ObjectId id, Object stored);
   // Throws ClaimLost if the commit would overwrite another's change to an object of a lost claim.
   void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began)
+      STRAKE_REQUIRES(client_mutex);
+  // Makes the commit depend on the connection's check-outs of what it writes. These throw ClaimLost
+  // if one of those is known to be lost.
+  void rely_on_check_outs(Lock& lock, std::span<const Redo> parts) STRAKE_REQUIRES(client_mutex);
+  void check_lost_check_outs(Lock& lock, const TakenCheckOuts::Cover& written)
+      STRAKE_REQUIRES(client_mutex);
+  // It makes a Conflict of a refusal for the check-out of a file that the commit does not write.
+  void note_lost_check_out(Lock& lock, protocol::Failure& refusal, std::span<const Redo> parts)
+      STRAKE_REQUIRES(client_mutex);
+  // Learns whether those that were not answered have been taken.
+  void settle_check_outs(Lock& lock, const TakenCheckOuts::Cover& written)
       STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] bool send_commit(Lock& lock, protocol::Commit request,
                                  const std::shared_ptr<Call>& call) noexcept

@@ -78,6 +78,15 @@ void Work::learn_habits(const Call& commit) {
   }
 }
 
+void Work::note_read_after_loss(ObjectId id, Object stored) {
+  const Lock lock = participant_.lock();
+  if (!client_.claimed_.knows(id) || writes_.find(id) != nullptr) return;
+  if (participant_.footprint().failure || participant_.current() == nullptr) return;
+  client_.claimed_.note_read(
+      id, {participant_.state(), ClaimedObjects::digest_of(stored, participant_.history())},
+      client_.link_->thread());
+}
+
 // The transaction locks what it compares, so nobody can change that before it commits.
 void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
                              ClaimedObjects::Moment began) {
@@ -95,9 +104,12 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
     // Clearing a damaged page covers objects that have already gone, and does not change those.
     const WriteSet::Write* write = writes_.find(id);
     const bool stays_absent = !object && (write == nullptr || !write->kind);
-    if (stays_absent || !claimed.changed(entry, found)) continue;
+    const auto admits = [&](const ClaimedObjects::Entry& one) {
+      return claimed.admit(one, found, began, client_.link_->thread());
+    };
+    if (stays_absent || admits(entry)) continue;
     for (const ClaimedObjects::Entry& other : entries) {
-      if (other.first == id && claimed.changed(other, found)) client_.tell_of_loss(other.second);
+      if (other.first == id && !admits(other)) client_.tell_of_loss(other.second);
     }
     probe<"save under a lost claim refused">();
     throw ClaimLost(fmt::format("the claim on object {} was lost, and someone else has changed it; "
@@ -145,6 +157,7 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
   std::vector<Redo> parts = writes_.redo();
   Lock lock = participant_.lock();
   participant_.raise_failure();
+  rely_on_check_outs(lock, parts);
   if (began) check_lost_claims(lock, parts, *began);
   Footprint& footprint = participant_.footprint();
   protocol::Commit request{{}, id_.sequence, parts.back(), check_out_terms_, revision_change_};
@@ -167,7 +180,7 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
     client_.current_->unused.erase(id_.sequence);
   }
   if (!send_commit(lock, std::move(request), call)) throw_in_doubt(id_);
-  if (const auto* failure = std::get_if<protocol::Failure>(&*call->reply)) {
+  if (auto* failure = std::get_if<protocol::Failure>(&*call->reply)) {
     if (id_given_ && failure->cause != Cause::settled && client_.issued_now(id_)) {
       client_.current_->unused.insert(id_.sequence);
     }
@@ -175,6 +188,7 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
       lock.unlock();
       return commit();
     }
+    note_lost_check_out(lock, *failure, call->parts);
     doubt_sizes(*failure);
     // A Loss, which comes first, says more than the reply to a commit that crossed it.
     footprint.fail(footprint.overruled.value_or(*failure));

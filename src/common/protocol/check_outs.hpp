@@ -56,9 +56,15 @@ struct BreakCheckOut {
 struct CheckOutTerms {
   using Change = std::variant<TakeCheckOut, CheckIn, BreakCheckOut>;
 
-  std::vector<CheckOutNumber> required;  // It fails unless they stand, and are its account's.
-  std::vector<FileId> dropped_files;     // The redo does not show the drop of an empty one.
-  std::optional<Change> change;          // Such a commit has no redo: the server writes that.
+  // The commit is to fail only if the check-out is gone, and not known to have been checked in. The
+  // failure's `holder` is then its number.
+  void rely_on(CheckOutNumber number) { required.insert(required.end(), 2, number); }
+
+  // It fails unless they stand, and are its account's. One that comes twice running is only relied
+  // on.
+  std::vector<CheckOutNumber> required;
+  std::vector<FileId> dropped_files;  // The redo does not show the drop of an empty one.
+  std::optional<Change> change;       // Such a commit has no redo: the server writes that.
 };
 
 struct ListCheckOuts {};  // Answered by CheckOuts.

@@ -255,15 +255,30 @@ void CheckOuts::on_logged(Transaction& transaction, CommitNumber commit) {
     if (table_.find(number) != nullptr) table_.erase(slot);
     if (own->after) table_.insert(slot, std::move(*own->after));
     table_.note_change(number, commit);
+    if (std::holds_alternative<protocol::CheckIn>(*own->terms.change)) remember_check_in(number);
   } else if (const PageRedo* replacement = replacement_in(transaction)) {
     load(page_left_by(*replacement));
   }
 }
 
+void CheckOuts::remember_check_in(CheckOutNumber number) {
+  constexpr std::size_t generation = 50'000;
+  if (checked_in_.size() == generation) checked_in_earlier_ = std::exchange(checked_in_, {});
+  checked_in_.insert(number);
+}
+
 std::optional<Failure> CheckOuts::unmet(const Session& session,
                                         const protocol::CheckOutTerms& terms) const {
-  for (const CheckOutNumber number : terms.required) {
+  for (auto next = terms.required.begin(); next != terms.required.end();) {
+    const CheckOutNumber number = *next++;
     const CheckedOut* found = table_.find(number);
+    if (next != terms.required.end() && *next == number) {
+      ++next;
+      if (found != nullptr || checked_in_.contains(number) || checked_in_earlier_.contains(number))
+        continue;
+      return table_.once_durable(
+          number, {Cause::claim_lost, "a check-out has ended", {}, std::to_string(number)});
+    }
     const bool own = found != nullptr && found->account == session.peer.account;
     if (own && !found->broken_by) continue;
     const std::string fate = own ? "was broken by " + found->broken_by.value_or("")

@@ -32,6 +32,7 @@ class CheckOuts {
 
  private:
   void load(const Page& page);
+  void remember_check_in(CheckOutNumber number);
   [[nodiscard]] Ruling try_to_load(PageChecks& page_checks);
   [[nodiscard]] bool needs_table(const Transaction& transaction) const;
   [[nodiscard]] std::optional<Failure> unmet(const Session& session,
@@ -58,6 +59,9 @@ class CheckOuts {
   std::optional<std::string> unreadable_;  // Why the page is yet to be loaded.
   PageChecks listing_page_checks_;
   HashSet<FileId> dropped_files_;  // Since the start. The forced catalogue may still list them.
+  // The latest since the start. A commit that relies on any other that is gone is refused.
+  HashSet<CheckOutNumber> checked_in_;
+  HashSet<CheckOutNumber> checked_in_earlier_;
 };
 
 }  // namespace strake::core

@@ -334,7 +334,7 @@ void add_check_out_commands(CLI::App& app, Arguments& args) {
     ending.callback([&args, forget] { break_check_out(args.target, args.check_out, forget); });
   };
   add_ending("break", "Let others in, and tell its owner's next save", /*forget=*/false);
-  add_ending("forget", "Remove it and tell nobody, as for an owner who has left", /*forget=*/true);
+  add_ending("forget", "Remove it, as for an owner who has left", /*forget=*/true);
 }
 
 void add_revision_commands(CLI::App& app, Arguments& args) {

@@ -1,0 +1,82 @@
+#include "engine/taken_check_outs.hpp"
+
+namespace strake::client {
+namespace {
+
+bool may_overlap(const TakenCheckOuts::Cover& one, const TakenCheckOuts::Cover& other) {
+  const auto* fewer = &one.objects;
+  const auto* more = &other.objects;
+  if (fewer->size() > more->size()) std::swap(fewer, more);
+  const auto shares_objects = [&](const auto& page) {
+    const ObjectSet* others = find_in(*more, page.first);
+    return others != nullptr && others->overlap(page.second);
+  };
+  return (!one.files.empty() && !other.objects.empty()) ||
+         (!other.files.empty() && !one.objects.empty()) ||
+         std::ranges::any_of(one.files, [&](FileId file) { return other.files.contains(file); }) ||
+         std::ranges::any_of(*fewer, shares_objects);
+}
+
+}  // namespace
+
+TakenCheckOuts::Pending TakenCheckOuts::prepare(const protocol::TakeCheckOut& take) {
+  Pending pending(1);
+  Cover& cover = pending.front().cover;
+  cover.files.insert(take.files.begin(), take.files.end());
+  for (const protocol::ObjectRun& run : take.objects) {
+    cover.objects[page_of(run.first)].add(
+        ObjectSet::Range{serial_of(run.first), serial_of(run.last())});
+  }
+  return pending;
+}
+
+void TakenCheckOuts::remove(CheckOutNumber number) noexcept {
+  all_.remove_if([&](const Taken& taken) { return taken.number == number; });
+}
+
+void TakenCheckOuts::renew(CheckOutNumber ended, const Cover& cover) {
+  Taken* taken = find(ended);
+  if (taken == nullptr) return;
+  Cover& renewed = taken->renewed;
+  renewed.files.insert(cover.files.begin(), cover.files.end());
+  for (const auto& [page, objects] : cover.objects) renewed.objects[page].add(objects);
+  const auto has_file = [&](FileId file) { return renewed.files.contains(file); };
+  const auto has_objects = [&](const auto& page) {
+    const ObjectSet* objects = find_in(renewed.objects, page.first);
+    return objects != nullptr && objects->contains(page.second);
+  };
+  if (std::ranges::all_of(taken->cover.files, has_file) &&
+      std::ranges::all_of(taken->cover.objects, has_objects)) {
+    remove(ended);
+  }
+}
+
+TakenCheckOuts::Taken* TakenCheckOuts::find(CheckOutNumber number) {
+  const auto found = std::ranges::find(all_, number, &Taken::number);
+  return found != all_.end() ? &*found : nullptr;
+}
+
+std::vector<TakenCheckOuts::Taken*> TakenCheckOuts::near(const Cover& cover) {
+  std::vector<Taken*> found;
+  for (Taken& taken : all_) {
+    if (may_overlap(taken.cover, cover)) found.push_back(&taken);
+  }
+  return found;
+}
+
+std::optional<ObjectId> TakenCheckOuts::covered(const Taken& taken, const Objects& written,
+                                                const Files& files) {
+  const auto part_on = [&](PageId page, const Cover& cover) {
+    const FileId* file = find_in(files, page);
+    if (file != nullptr && cover.files.contains(*file)) return ObjectSet::all();
+    const ObjectSet* named = find_in(cover.objects, page);
+    return named != nullptr ? *named : ObjectSet();
+  };
+  for (const auto& [page, objects] : written) {
+    const ObjectSet guarded = part_on(page, taken.cover).without(part_on(page, taken.renewed));
+    if (const auto serial = guarded.overlap(objects)) return object_id(page, *serial);
+  }
+  return std::nullopt;
+}
+
+}  // namespace strake::client

@@ -1,0 +1,55 @@
+#pragma once
+#include <list>
+
+#include "base/containers.hpp"
+#include "model/object_set.hpp"
+#include "protocol/check_outs.hpp"
+
+namespace strake::client {
+
+// The check-outs that a connection has taken and not checked in. Its program may hold drafts of
+// what they cover, so its commits rely on them unasked. The client's mutex guards it.
+class TakenCheckOuts {
+ public:
+  using Objects = HashMap<PageId, ObjectSet>;
+  using Files = HashMap<PageId, FileId>;
+  struct Cover {
+    Objects objects;
+    HashSet<FileId> files;
+  };
+  struct Taken {
+    CheckOutNumber number = 0;
+    Cover cover;
+    Cover renewed;                       // What has been checked out again since it ended.
+    std::optional<TransactionId> doubt;  // The commit that took it, if that was not answered.
+    bool lost = false;                   // It is known to have ended without a check-in.
+
+    [[nodiscard]] bool has_ended() const {
+      return lost || !renewed.objects.empty() || !renewed.files.empty();
+    }
+  };
+  // A check-out that is about to be taken. Adding it needs no memory.
+  using Pending = std::list<Taken>;
+
+  [[nodiscard]] static Pending prepare(const protocol::TakeCheckOut& take);
+  void add(Pending& pending) noexcept { all_.splice(all_.end(), pending); }
+  void remove(CheckOutNumber number) noexcept;
+  // One that has ended no longer stands in the way of saves to what `cover` has.
+  void renew(CheckOutNumber ended, const Cover& cover);
+  [[nodiscard]] Taken* find(CheckOutNumber number);
+  [[nodiscard]] bool empty() const { return all_.empty(); }
+
+  // Those that may share an object with `cover`, for all that is known without objects' files.
+  [[nodiscard]] std::vector<Taken*> near(const Cover& cover);
+  // One of `written` that it covers. `files` must have their pages, if it needs_files().
+  [[nodiscard]] static std::optional<ObjectId> covered(const Taken& taken, const Objects& written,
+                                                       const Files& files);
+  [[nodiscard]] static bool needs_files(const Taken& taken) {
+    return !taken.cover.files.empty() || !taken.renewed.files.empty();
+  }
+
+ private:
+  std::list<Taken> all_;
+};
+
+}  // namespace strake::client

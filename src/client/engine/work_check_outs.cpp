@@ -1,0 +1,101 @@
+// How a Work's commit relies on the check-outs that its connection has taken.
+#include <charconv>
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "engine/work.hpp"
+
+namespace strake::client {
+namespace {
+
+TakenCheckOuts::Cover written_by(std::span<const Redo> parts) {
+  TakenCheckOuts::Cover written;
+  for (const Redo& part : parts) {
+    for (const PageRedo& redo : part.pages()) {
+      written.objects[redo.page].add(redo.blind ? ObjectSet::all() : redo.objects);
+    }
+  }
+  return written;
+}
+
+}  // namespace
+
+void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
+  TakenCheckOuts& taken = client_.check_outs_;
+  if (taken.empty()) return;
+  const TakenCheckOuts::Cover written = written_by(parts);
+  settle_check_outs(lock, written);
+  std::vector<CheckOutNumber> numbers;
+  for (const auto* near : taken.near(written)) {
+    const bool required =
+        check_out_terms_ && std::ranges::count(check_out_terms_->required, near->number) > 0;
+    if (!near->lost && !required) numbers.push_back(near->number);
+  }
+  // These are known to have ended, so the server is asked only about those that do cover a write.
+  std::erase_if(numbers, [&](CheckOutNumber number) {
+    client_mutex.assume_held();
+    const auto* one = taken.find(number);
+    if (one == nullptr) return true;
+    return one->has_ended() && !client_.covered(lock, TakenCheckOuts::Taken(*one), written.objects);
+  });
+  // One that stands after the transaction's reads has kept others from what that writes.
+  const auto room = [&] {
+    return (limits::required_check_outs - check_out_terms().required.size()) / 2;
+  };
+  if (!numbers.empty() && numbers.size() > room()) {
+    numbers = client_.ended_among(lock, std::move(numbers));
+  }
+  for (const CheckOutNumber number : numbers) {
+    if (room() > 0) {
+      check_out_terms().rely_on(number);
+    } else if (auto* ended = taken.find(number)) {
+      ended->lost = true;
+    }
+  }
+  check_lost_check_outs(lock, written);
+  participant_.raise_failure();
+}
+
+void Work::settle_check_outs(Lock& lock, const TakenCheckOuts::Cover& written) {
+  TakenCheckOuts& taken = client_.check_outs_;
+  std::vector<std::pair<CheckOutNumber, TransactionId>> doubts;
+  for (const auto* near : taken.near(written)) {
+    if (near->doubt) doubts.emplace_back(near->number, *near->doubt);
+  }
+  for (const auto& [number, id] : doubts) {
+    const std::optional<Verdict> verdict = client_.verdict_if_any(lock, id);
+    if (verdict && verdict->outcome == Outcome::aborted) taken.remove(number);
+    if (auto* settled = taken.find(number)) settled->doubt.reset();
+  }
+}
+
+void Work::check_lost_check_outs(Lock& lock, const TakenCheckOuts::Cover& written) {
+  std::vector<TakenCheckOuts::Taken> lost;
+  for (const auto* near : client_.check_outs_.near(written)) {
+    if (near->lost) lost.push_back(*near);
+  }
+  for (const TakenCheckOuts::Taken& one : lost) {
+    const auto object = client_.covered(lock, one, written.objects);
+    if (!object) continue;
+    throw ClaimLost(fmt::format("check-out {} has ended, so others may have changed object {}; "
+                                "check it out again, read it again and merge",
+                                one.number, fmt::underlying(*object)),
+                    *object);
+  }
+}
+
+void Work::note_lost_check_out(Lock& lock, protocol::Failure& refusal,
+                               std::span<const Redo> parts) {
+  if (refusal.cause != protocol::Cause::claim_lost || refusal.holder.empty()) return;
+  CheckOutNumber number = 0;
+  std::from_chars(refusal.holder.data(), std::to_address(refusal.holder.end()), number);
+  if (auto* ended = client_.check_outs_.find(number)) ended->lost = true;
+  check_lost_check_outs(lock, written_by(parts));
+  refusal = {protocol::Cause::conflict,
+             fmt::format("check-out {} has ended, though it covered none of this; run this again",
+                         number)};
+  participant_.footprint().failure = refusal;  // A Loss may have brought it first.
+}
+
+}  // namespace strake::client

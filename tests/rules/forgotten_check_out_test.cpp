@@ -1,0 +1,107 @@
+// Saves on the connection that took a check-out, once that has ended without a check-in.
+#include "rules/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+class ForgottenCheckOut : public Stage {
+ protected:
+  void forget(CheckOutNumber number) {
+    c.db.forget_check_out(number);
+    b.write({p, p2}, "B");
+  }
+
+  void save(ObjectId id) {
+    Transaction txn = ana.begin();
+    set(txn, id, "draft");
+    txn.commit();
+  }
+
+  void expect_refused(ObjectId id) {
+    EXPECT_THAT([&] { ana.update([&](Transaction& txn) { set(txn, id, "draft"); }); },
+                testing::Throws<ClaimLost>(testing::Property(&ClaimLost::object, id)));
+    EXPECT_EQ(truth(id), "B");
+  }
+
+  Database connect(Workstation& at) {
+    return world.connect(at, {.account = "ana", .cache_bytes = limits::mib, .timeout = 5s});
+  }
+
+  Workstation& station = world.add_workstation("ana");
+  Database ana = connect(station);
+  Database other_tool = connect(world.add_workstation("tool"));
+};
+
+TEST_F(ForgottenCheckOut, KA11RefusesSavesUntilItIsCheckedIn) {
+  const CheckOutNumber number = ana.check_out(p);
+  forget(number);
+  restart_server();
+  expect_refused(p);
+  expect_refused(p);
+  save(p2);
+  EXPECT_THROW(ana.check_in(number), NotFound);
+  save(p);
+}
+
+TEST_F(ForgottenCheckOut, KA11CheckingOutAgainExcusesOnlyWhatThatCovers) {
+  forget(ana.check_out(std::array{p, p2}));
+  ana.check_in(ana.check_out(p));
+  save(p);
+  expect_refused(p2);
+  std::ignore = ana.check_out(file);
+  save(p2);
+}
+
+TEST_F(ForgottenCheckOut, KA11OfAFileRefusesOnlySavesInThatFile) {
+  forget(ana.check_out(file));
+  ana.update([&](Transaction& txn) {
+    set(txn, q, std::string(100'000, 'q'));
+    txn.bind("q", q);
+  });
+  expect_refused(p);
+  EXPECT_THROW(ana.update([](Transaction& txn) { txn.drop_file("p"); }), ClaimLost);
+  std::ignore = ana.check_out(p);
+  save(p);
+  expect_refused(p2);
+  std::ignore = ana.check_out(file);
+  save(p2);
+}
+
+TEST_F(ForgottenCheckOut, KA11ASingleAttemptIsToldToo) {
+  forget(ana.check_out(file));
+  EXPECT_THROW(save(p), ClaimLost);
+}
+
+TEST_F(ForgottenCheckOut, KA11OneThatAnotherToolCheckedInRefusesNothing) {
+  other_tool.check_in(ana.check_out(p));
+  other_tool.check_in(ana.check_out(file));
+  save(p);
+}
+
+TEST_F(ForgottenCheckOut, KA11OneThatWasNotAnsweredCountsOnlyIfItWasTaken) {
+  for (const auto& [lost, id] : {std::pair(to_server, p2), std::pair(to_client, p)}) {
+    station.route.hold(lost);
+    EXPECT_THROW(std::ignore = ana.check_out(id), OutcomeUnknown);
+    restart_server();
+    station.route.release(lost);
+    pass(20s);
+  }
+  const std::vector<CheckOut> taken = c.db.check_outs();
+  ASSERT_EQ(taken.size(), 1U);
+  forget(taken.front().number);
+  save(p2);
+  expect_refused(p);
+}
+
+TEST_F(ForgottenCheckOut, KA11IsFoundAmongMoreThanACommitCanName) {
+  const FileId other = ana.view([](View& view) { return view.file("q").value(); });
+  for (std::size_t i = 0; i < limits::required_check_outs / 2; ++i)
+    std::ignore = ana.check_out(other);
+  const CheckOutNumber last = ana.check_out(p);
+  save(p);
+  forget(last);
+  expect_refused(p);
+}
+
+}  // namespace
+}  // namespace strake::sim
