@@ -5,7 +5,7 @@ import contextlib
 from machines import Cluster
 
 import strake
-from harness import mount, prepare_machine, require, succeed
+from harness import mount, prepare_machine, require, succeed, within
 from operating import part_in, restore
 
 
@@ -29,7 +29,7 @@ def test_successor_cannot_write_the_archive():
     second.start()
     third.start()
     cluster.await_problem("vouch")
-    succeed(cluster.cli("cluster", "vouch"))
+    require(within(20, lambda: cluster.cli("cluster", "vouch").returncode == 0), "a `vouch`")
     require(succeed(cluster.cli("outcome", unanswered)).startswith("aborted"), "it to abort")
     second.kill()
     third.kill()
