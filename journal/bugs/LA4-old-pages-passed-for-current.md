@@ -9,7 +9,7 @@ It counted as in sync and the status was clean. After that on all three, or on o
 **Cause.** Nothing in `pages` said which checkpoint it belonged to. Its mark moves only at starts and stops, and was only
 required not to be ahead of `state`'s.
 
-**Fix.** `store/pairing`: each checkpoint, and each copy, gives `pages` and `state` a new random number, in the names of two empty
+**Fix.** `store/pairing`: each start, checkpoint and copy gives `pages` and `state` a new random number, in the names of two empty
 files. A start that finds no pair throws `Corrupt`. So a member doubts its disk and takes a copy, and a single server exits with 12
 and names `adopt --new-history`, which also lengthens a page file that is too short. `adopt --current` is accepted only if
 every page then reads. The same number catches `state` and `log` going back together while `pages` does not.

@@ -55,6 +55,17 @@ TEST_F(StoreOldPart, LA4ThePagesShowThatTheOtherTwoAreOld) {
   expect_refusal();
 }
 
+TEST_F(StoreOldPart, MC2SoDoThoseOfARunThatHadNoCheckpoint) {
+  work(30);
+  rig.store->close();
+  const auto left_behind = rig.disk.clone();
+  rig.restart();
+  rig.commit(rig.random_transaction());
+  rig.store.reset();
+  for (const char* part : {"state", "log"}) rig.disk.roll_back(part, *left_behind);
+  expect_refusal();
+}
+
 TEST_F(StoreOldPart, LA4PagesFromBeforeAnUpgradeAreOldToo) {
   work(30);
   rig.store.reset();

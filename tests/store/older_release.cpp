@@ -40,7 +40,9 @@ void keep_log_for(Rig& rig, std::uint64_t segments) {
 void keep_no_room_for_state(Rig& rig) {
   rig.store.reset();
   const storage::Root root = storage::read_root(rig.disk);
-  rig.disk.open(storage::journal_name(root.journal))->truncate(root.journal_bytes);
+  const auto journal = rig.disk.open(storage::journal_name(root.journal));
+  journal->truncate(root.journal_bytes);
+  journal->force();
   rig.disk.remove(storage::spare_journal);
 }
 

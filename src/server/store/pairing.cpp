@@ -75,7 +75,7 @@ void renew_pair(Disk& disk) {
 
 void confirm_pair(Disk& disk) {
   for (const char* part : {PageFile::folder, state_folder}) disk.force_folder(part);
-  if (!halves_in(disk, state_folder).front().exists()) renew_pair(disk);
+  renew_pair(disk);
 }
 
 void pair_anew(Disk& disk) {

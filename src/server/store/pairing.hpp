@@ -15,7 +15,7 @@ namespace strake::storage {
 void require_paired(Disk& disk, bool member);
 // Durably takes those steps, as far as there is room for names. A crash leaves a pair.
 void renew_pair(Disk& disk);
-// For a start: makes the names that it found durable, or gives the folders their first.
+// The same for a start, which may have found names that are not durable yet.
 void confirm_pair(Disk& disk);
 // Makes a pair of two folders that are none.
 void pair_anew(Disk& disk);
