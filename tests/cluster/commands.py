@@ -76,6 +76,22 @@ def test_a_cluster_goes_back_to_one_server_under_its_clients():
     assert primary.etcd() is None
 
 
+def test_dissolving_first_mends_the_folder_that_stays():
+    cluster = Cluster()
+    single = Server()
+    succeed(single.cli("put", "part", input="steel, 12 mm"))
+    succeed(single.cli("backup", "backup"))
+    succeed(cli("restore", "backup", cluster.machines[0].folder))  # Into the page file.
+    primary = cluster.form().primary()
+    with (primary.folder / "pages/images").open("r+b") as images:
+        images.seek(images.read().index(b"steel, 12 mm"))
+        images.write(b"rust")
+        images.flush()
+        os.fsync(images)
+    verified = cli("verify", cluster.dissolve().folder)
+    assert verified.returncode == 0, verified.stderr
+
+
 def test_dissolving_names_the_standby_that_it_could_not_stop():
     cluster = Cluster().form()
     _, standby, _ = cluster.roles()

@@ -165,6 +165,18 @@ Member::Refusal Member::add_member(const Address& added, const Name& replaced, T
   return std::nullopt;
 }
 
+Member::Refusal Member::check_store(std::uint64_t request) {
+  OpenStore* open = state_->keeper.open();
+  if (open == nullptr) return std::string(describe(Trouble::no_store));
+  std::optional<StoreCheck>& check = open->check;
+  if (!check || check->request() != request) {
+    check.emplace(state_->parts, open->store, open->log_repairer, request);
+  }
+  check->carry_on();
+  std::string flaw = check->verdict().value_or(std::string(still_checking));
+  return flaw.empty() ? std::nullopt : Refusal(std::move(flaw));
+}
+
 Status Member::status(Time now) const {
   const State& state = *state_;
   return overview(state.parts, state.report(now), state.leadership ? &*state.leadership : nullptr,

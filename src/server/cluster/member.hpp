@@ -62,6 +62,10 @@ class Member {
   // For the primary. Adds a member, in place of `replaced` unless that is empty. It may be lost in
   // a failover, and is safe to repeat.
   [[nodiscard]] Refusal add_member(const Address& added, const Name& replaced, Time now);
+  // Reads the whole store, and mends it from the other members. Repeat it with the same `request`
+  // for as long as it gives `still_checking`. It gives nothing once the store is sound.
+  [[nodiscard]] Refusal check_store(std::uint64_t request);
+  static constexpr std::string_view still_checking = "it is still reading its database";
 
   [[nodiscard]] Status status(Time now) const;
 

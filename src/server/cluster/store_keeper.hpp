@@ -5,6 +5,7 @@
 #include "cluster/log_repairer.hpp"
 #include "cluster/page_repairer.hpp"
 #include "cluster/receipt_repairer.hpp"
+#include "cluster/store_check.hpp"
 
 namespace strake::cluster {
 
@@ -28,6 +29,7 @@ struct OpenStore {
   LogRepairer log_repairer;
   CacheMirror mirror;
   std::map<Name, CopySender> senders;
+  std::optional<StoreCheck> check;
   const Jobs::Owner alive = Jobs::new_owner();
 };
 

@@ -25,6 +25,10 @@ std::uint64_t next_generation(const Directory& folder) {
   return std::max<std::uint64_t>(generation_of(folder) + 1, now / std::chrono::milliseconds(1));
 }
 
+void succeed_cluster(const Directory& folder) {
+  replace_file(folder, generation_file, std::to_string(generation_of(folder) + 1) + '\n');
+}
+
 void begin_generation(const Directory& folder) {
   replace_file(folder, generation_file, std::to_string(next_generation(folder)) + '\n');
 }

@@ -14,5 +14,7 @@ inline constexpr const char* generation_file = "generation";
 [[nodiscard]] std::uint64_t next_generation(const Directory& folder);
 // Records that, for the time when the folder is no member's. Throws DiskError.
 void begin_generation(const Directory& folder);
+// The same for `dissolve`, but it takes the very next number, which clients follow at once.
+void succeed_cluster(const Directory& folder);
 
 }  // namespace strake

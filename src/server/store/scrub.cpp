@@ -11,16 +11,16 @@ constexpr int rest_per_scrub = 20;
 
 }  // namespace
 
-std::size_t scrub_pages(Contents& contents, PageId first, PageId count) {
+Scrubbed scrub_pages(Contents& contents, PageId first, PageId count) {
   const PageIndex& index = contents.index;
   std::vector<PageId> pages;
   for (PageId id = first; id - first < count; ++id) {
     // The cleaner keeps trying those that are known to be damaged.
     if (index.head(id).newest != 0 && !index.damage().has(id)) pages.push_back(id);
   }
-  contents.builder.check_images(pages);
-  contents.builder.check_kept_images(pages);
-  return pages.size();
+  const bool read =
+      contents.builder.check_images(pages) && contents.builder.check_kept_images(pages);
+  return {pages.size(), !read};
 }
 
 // It begins where a scrub that had always been running would be by now. So a server that is often
@@ -60,7 +60,7 @@ void Scrub::check_next() {
   const std::size_t step = steps_taken_++;
   const PageId first =
       lap_[step / scrubs_per_extent] * extent_pages + step % scrubs_per_extent * pages_per_scrub;
-  pages_checked_ += scrub_pages(contents_, first, pages_per_scrub);
+  pages_checked_ += scrub_pages(contents_, first, pages_per_scrub).pages;
 }
 
 }  // namespace strake::storage

@@ -3,8 +3,13 @@
 
 namespace strake::storage {
 
-// Reads the stored images of these pages, and lists the damaged. Says how many pages had any.
-[[nodiscard]] std::size_t scrub_pages(Contents& contents, PageId first, PageId count);
+struct Scrubbed {
+  std::size_t pages = 0;  // That had any image.
+  bool outage = false;    // Some of them may not have been read.
+};
+
+// Reads the stored images of these pages, and lists the damaged.
+[[nodiscard]] Scrubbed scrub_pages(Contents& contents, PageId first, PageId count);
 
 // Reads every page's stored image over and over, slowly, so that rot in a page that nobody uses is
 // found while a backup still has it. One thread at a time may step.

@@ -6,6 +6,7 @@
 
 #include "cli/cluster_commands.hpp"
 #include "cli/stopped_database.hpp"
+#include "cluster/member.hpp"
 #include "etcd/home.hpp"
 #include "folder/errors.hpp"
 #include "folder/first_start.hpp"
@@ -143,6 +144,24 @@ void require_nobody_serves(const Folder& folder) {
       member));
 }
 
+// It serves meanwhile.
+void require_sound_store(const Contact& contact, const cluster::Address& member) {
+  for (const server::CheckStore request{net::random_number()};;
+       std::this_thread::sleep_for(200ms)) {
+    try {
+      std::ignore = contact.ask(member, request);
+      return;
+    } catch (const Unavailable& error) {
+      if (std::string_view(error.what()).ends_with(cluster::Member::still_checking)) continue;
+      throw Unavailable(
+          fmt::format("nothing was stopped, since the folder that would stay did not pass its "
+                      "check ({}). Try again, or switch over and dissolve onto another member. For "
+                      "a page that none of them has, see `strake lost`",
+                      error.what()));
+    }
+  }
+}
+
 // Gives its last word.
 cluster::Status retire(const Contact& contact, const cluster::Address& member) {
   try {
@@ -161,6 +180,26 @@ std::vector<cluster::Address> standbys_in(const std::vector<server::Overview>& o
         [&](const cluster::Address& member) { return member.name == overview->name; });
   }
   return standbys;
+}
+
+// Gives a census in which `self` serves from this folder, and a standby follows it.
+std::vector<server::Overview> require_dissolvable(const Contact& contact, const Folder& database,
+                                                  const cluster::Address& self) {
+  std::vector<server::Overview> overviews = contact.census();
+  const cluster::Status& status = overviews.front().status;
+  if (overviews.front().name != self.name || serving_primary(status) != self) {
+    throw Misuse(fmt::format("{0} does not serve; first run `strake cluster switchover --to {0}`",
+                             self.name));
+  }
+  if (!database.announced()) {
+    throw WrongFolder(
+        fmt::format("{} is not the folder that {} serves", database.path().string(), self.name));
+  }
+  if (status.members.size() > 1 &&
+      (standbys_in(overviews).empty() || overviews[1].status.term != status.term)) {
+    throw Unavailable("neither standby follows it; see `strake cluster status`");
+  }
+  return overviews;
 }
 
 }  // namespace
@@ -258,22 +297,14 @@ std::string dissolve_cluster(const fs::path& folder) {
   const Folder database(folder);
   const cluster::Address self = MemberFile::read(database.directory()).self;
   const Contact contact(database, time_to_answer);
-  const std::vector<server::Overview> overviews = contact.census();
+  require_dissolvable(contact, database, self);
+  fmt::print(stderr, "Reading all of the database, and mending it from the other members.\n");
+  require_sound_store(contact, self);
+  const std::vector<server::Overview> overviews = require_dissolvable(contact, database, self);
   const cluster::Status& status = overviews.front().status;
-  if (overviews.front().name != self.name || serving_primary(status) != self) {
-    throw Misuse(fmt::format("{0} does not serve; first run `strake cluster switchover --to {0}`",
-                             self.name));
-  }
-  if (!database.announced()) {
-    throw WrongFolder(
-        fmt::format("{} is not the folder that {} serves", folder.string(), self.name));
-  }
   const std::vector<cluster::Address> standbys = standbys_in(overviews);
-  if (status.members.size() > 1 && (standbys.empty() || overviews[1].status.term != status.term)) {
-    throw Unavailable("neither standby follows it; see `strake cluster status`");
-  }
 
-  begin_generation(database.directory());  // It needs room, so nobody has been stopped yet.
+  succeed_cluster(database.directory());  // It needs room, so nobody has been stopped yet.
   if (standbys.size() > 1) retire(contact, standbys.front());
   const cluster::Status last_word = retire(contact, self);
   if (last_word.term != status.term || (last_word.members.size() > 1 && standbys.empty())) {

@@ -105,6 +105,9 @@ cluster::Member::Refusal MemberHost::carry_out(const Greeting::Request& request,
     if (!is_well_formed(adding->added)) return "that is no member's name and address";
     return member_->add_member(adding->added, adding->replaced, now);
   }
+  if (const auto* checking = std::get_if<CheckStore>(&request)) {
+    return member_->check_store(checking->request);
+  }
   if (std::holds_alternative<Dissolve>(request)) {
     try {
       // This waits for the disk, but nothing else is left to do.

@@ -52,12 +52,17 @@ struct AddMember {
   cluster::Name replaced;  // Or empty.
 };
 
+// As Member::check_store().
+struct CheckStore {
+  std::uint64_t request = 0;
+};
+
 // The member takes no more part, answers and stops for good.
 struct Dissolve {};
 
 struct Greeting {
   using Request = std::variant<OpenLink, AskOverview, AskInvitation, Vouch, SwitchOver, AddMember,
-                               Dissolve, ConfirmAccount>;
+                               Dissolve, ConfirmAccount, CheckStore>;
 
   std::uint32_t protocol = cluster::protocol_version;
   std::string account;  // An administrator's, or empty if `secret` is the cluster's.

@@ -57,9 +57,9 @@ void Damage::mend(PageId page, CommitNumber commit) {
     slabs_.release(Location(image.location));
     mended_.push_back(std::move(image));
   }
+  ++mends_;
   any_ = !pages_.empty();
   changed_ = true;
-  ++mends_;
 }
 
 void Damage::keep_for_old_versions(PageId page, Location location, CommitNumber until) {
@@ -131,9 +131,9 @@ void Damage::remove_kept(PageVersion version) {
   if (!any_of_revisions_) return;
   const MutexLock lock(mutex_);
   if (of_revisions_.erase(version) == 0) return;
+  ++mends_;
   any_of_revisions_ = !of_revisions_.empty();
   changed_ = true;
-  ++mends_;
 }
 
 std::optional<PageVersion> Damage::next_kept_after(PageVersion version) const {
@@ -166,11 +166,12 @@ std::string Damage::summary(std::span<const RevisionInfo> revisions) const {
   return count == 1 ? first : fmt::format("{} pages are damaged. {}", count, first);
 }
 
-void Damage::begin_checkpoint() {
+std::uint64_t Damage::begin_checkpoint() {
   const MutexLock lock(mutex_);
   for (const DamagedImage& image : std::exchange(mended_, {}))
     encoded_bytes_ -= encoded_size(image);
   changed_ = false;
+  return mends_;
 }
 
 std::vector<DamagedImage> Damage::for_checkpoint() const {

@@ -60,8 +60,8 @@ class Damage {
   [[nodiscard]] std::string summary(std::span<const RevisionInfo> revisions) const;
 
   // A checkpoint calls the first of these before it copies any row, and the second after the last.
-  // So its list has every image that one of its rows may need.
-  void begin_checkpoint();
+  // So its list has every image that one of its rows may need. The first gives mends().
+  [[nodiscard]] std::uint64_t begin_checkpoint();
   [[nodiscard]] std::vector<DamagedImage> for_checkpoint() const;
   // Whether the last checkpoint's list is out of date.
   [[nodiscard]] bool changed() const { return changed_; }

@@ -229,40 +229,42 @@ bool PageBuilder::is_damaged(const Image& image) {
   return !try_to_mend(image.id, image.page, /*for_reader=*/true, Retry::yes).whole();
 }
 
-void PageBuilder::check_images(std::span<const PageId> ids) {
+bool PageBuilder::check_images(std::span<const PageId> ids) {
   std::vector<ImageAddress> addresses;
   for (const PageId id : ids) {
     const ImageAddress base = index_.base_address(id);
     if (base.location.size() > 0) addresses.push_back(base);
   }
-  check_stored(addresses);
+  return check_stored(addresses);
 }
 
-void PageBuilder::check_kept_images(std::span<const PageId> ids) {
+bool PageBuilder::check_kept_images(std::span<const PageId> ids) {
   constexpr std::size_t images_per_read = 32;
   std::vector<ImageAddress> addresses;
   for (const PageId id : ids) {
     for (const Recipe& recipe : index_.kept_recipes(id)) {
       if (!recipe.start) addresses.push_back(recipe.source);
-      if (addresses.size() == images_per_read) check_stored(std::exchange(addresses, {}));
+      if (addresses.size() == images_per_read && !check_stored(std::exchange(addresses, {})))
+        return false;
     }
   }
-  check_stored(addresses);
+  return check_stored(addresses);
 }
 
-void PageBuilder::check_stored(std::span<const ImageAddress> addresses) {
-  if (addresses.empty()) return;
+bool PageBuilder::check_stored(std::span<const ImageAddress> addresses) {
+  if (addresses.empty()) return true;
   const auto pages = file_.read(addresses, Retry::yes);
   for (auto page = pages.begin(); const ImageAddress& base : addresses) {
     try {
       if (*page++ || file_.read_again(base)) continue;
     } catch (const DiskError&) {
-      return;  // An outage says nothing of these images.
+      return false;  // An outage says nothing of these images.
     }
     // One that has moved meanwhile is not noted.
     std::ignore =
         remnant_for({.id = base.id, .commit = base.commit, .source = base}, /*confirmed=*/true);
   }
+  return true;
 }
 
 AsidePages PageBuilder::read_aside(std::optional<PageId> id) {

@@ -30,9 +30,10 @@ class PageBuilder {
   // For a remnant that build() has given. Throws DiskError if the whole disk fails.
   [[nodiscard]] bool is_damaged(const Image& image);
   // Reads the pages' stored images, whatever memory has, and lists those that are damaged.
-  void check_images(std::span<const PageId> ids);
+  // False in an outage, which says nothing of them.
+  bool check_images(std::span<const PageId> ids);
   // Likewise, those that they keep for revisions.
-  void check_kept_images(std::span<const PageId> ids);
+  bool check_kept_images(std::span<const PageId> ids);
   [[nodiscard]] AsidePages read_aside(std::optional<PageId> id);
 
   // Builds a page's newest version, so that the index learns its size and readers find it ready.
@@ -46,7 +47,7 @@ class PageBuilder {
   [[nodiscard]] Admission check_readable(const PageRedo& redo, PageChecks& page_checks);
 
  private:
-  void check_stored(std::span<const ImageAddress> addresses);
+  bool check_stored(std::span<const ImageAddress> addresses);
   [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);
   [[nodiscard]] Page serve(Recipe recipe);
   // Makes the page whole, if it is not and can be.

@@ -20,11 +20,16 @@ bool SourceCheck::step() {
     return false;
   }
   if (!receipts_.empty()) {
-    std::ignore = parts_.contents.ledger.receipts().mend(receipts_.back());
+    receipts_sound_ &= parts_.contents.ledger.receipts().mend(receipts_.back());
     receipts_.pop_back();
     return false;
   }
   return await_mending() && check_some_log();
+}
+
+std::string SourceCheck::unmended() const {
+  if (!pages_are_sound()) return "a page is damaged";
+  return receipts_sound_ ? "" : "a file of receipts is damaged";
 }
 
 void SourceCheck::begin() {
@@ -34,12 +39,19 @@ void SourceCheck::begin() {
 }
 
 void SourceCheck::check_extent(ExtentIndex extent) {
-  std::ignore = scrub_pages(parts_.contents, extent * extent_pages, extent_pages);
+  if (scrub_pages(parts_.contents, extent * extent_pages, extent_pages).outage) {
+    throw DiskError("cannot read " + parts_.disk.path(PageFile::name));
+  }
+}
+
+bool SourceCheck::pages_are_sound() const {
+  const Damage& damage = parts_.contents.index.damage();
+  return damage.empty() && parts_.checkpoints.saved_mends() == damage.mends();
 }
 
 bool SourceCheck::await_mending() {
   const Damage& damage = parts_.contents.index.damage();
-  if (damage.empty()) return true;
+  if (pages_are_sound()) return true;
   const Time now = parts_.disk.steady_now();
   if (std::exchange(mends_, damage.mends()) != mends_ || !mending_ends_) {
     mending_ends_ = now + patience_for_a_mend;

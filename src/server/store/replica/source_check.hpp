@@ -15,13 +15,15 @@ class SourceCheck {
   SourceCheck(const ReplicaParts& parts, std::uint64_t step_bytes)
       : parts_(parts), step_bytes_(step_bytes) {}
 
-  // As CopySource::check_some().
+  // As CopySource::check_some() and unmended().
   [[nodiscard]] bool step();
+  [[nodiscard]] std::string unmended() const;
 
  private:
   void begin();
   void check_journal() const;
   void check_extent(ExtentIndex extent);
+  [[nodiscard]] bool pages_are_sound() const;
   // These two say whether they are done.
   [[nodiscard]] bool await_mending();
   [[nodiscard]] bool check_some_log();
@@ -31,6 +33,7 @@ class SourceCheck {
   bool begun_ = false;
   std::vector<ExtentIndex> extents_;  // Still to be read, from the back.
   std::vector<ReceiptFile> receipts_;
+  bool receipts_sound_ = true;
   std::uint64_t mends_ = 0;
   std::optional<Time> mending_ends_;
   std::optional<std::uint64_t> log_end_;

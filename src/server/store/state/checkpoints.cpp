@@ -197,6 +197,7 @@ bool Checkpoints::write_either(const ReplayPoint& replay, const LogWriter& log, 
   next.log_end = log.durable();
   publish(next);
 
+  saved_mends_ = gathered_mends_;
   changed_pages_.clear();
   changed_extents_.clear();
   file_.slabs().free(std::exchange(dead_slabs_, {}));
@@ -289,7 +290,7 @@ void Checkpoints::gather_changes() {
   const auto dead = file_.slabs().take_dead();  // Before the rows, by rule 3.
   dead_slabs_.insert(dead_slabs_.end(), dead.begin(), dead.end());
 
-  index_.damage().begin_checkpoint();
+  gathered_mends_ = index_.damage().begin_checkpoint();
   const auto pages = index_.take_changed();
   changed_pages_.insert(changed_pages_.end(), pages.begin(), pages.end());
   sort_unique(changed_pages_);

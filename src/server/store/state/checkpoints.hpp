@@ -60,6 +60,8 @@ class Checkpoints {
                          const LogWriter& log);
 
   [[nodiscard]] Root root() const;
+  // How many of Damage::mends() would outlast a restart.
+  [[nodiscard]] std::uint64_t saved_mends() const { return saved_mends_; }
   // Whether the journal lies in the log's folder.
   [[nodiscard]] bool is_in_log_folder() const { return is_in_log_folder_; }
   // On the journal's disk.
@@ -116,7 +118,9 @@ class Checkpoints {
   CommitNumber receipts_through_ = 0;
   CommitNumber revisions_through_ = 0;
   std::size_t epochs_ = 0;
+  std::uint64_t gathered_mends_ = 0;
 
+  std::atomic<std::uint64_t> saved_mends_ = 0;
   std::atomic<bool> is_in_log_folder_ = false;
   std::atomic<std::uint64_t> room_ = 0;
   std::atomic<std::uint64_t> journal_size_ = 0;
