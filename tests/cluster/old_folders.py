@@ -153,6 +153,30 @@ def test_a_folder_that_lost_its_member_file_is_no_single_server():
     assert "cluster replace" in refusal.stderr
 
 
+def test_a_members_folder_is_not_adopted_as_a_second_server():
+    cluster = Cluster().form()
+    _, standby, _ = cluster.roles()
+    standby.kill()
+    refusal = cli("adopt", standby.folder, "--new-history")
+    assert refusal.returncode == 15
+    assert "cluster force" in refusal.stderr
+    standby.start()
+    cluster.await_whole()
+
+
+def test_clients_pass_over_a_restore_at_a_members_address_while_the_cluster_serves():
+    cluster = Cluster().form()
+    first = cluster.machines[0]
+    cluster.put("part", "old")
+    succeed(cluster.cli("backup", "backup"))
+    first.stop()
+    cluster.put("part", "acknowledged")
+    first.empty()
+    succeed(cli("restore", "backup", first.folder))
+    first.serve_alone()
+    assert cluster.get("part") == "acknowledged"
+
+
 def test_two_go_on_after_a_power_cut_once_they_are_vouched_for():
     cluster = Cluster().form()
     saved = cluster.put("part", "saved")

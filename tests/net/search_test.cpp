@@ -91,6 +91,42 @@ TEST_F(SearchForAServer, PassesOverAServerOfAnEarlierGenerationThanItsCluster) {
   }
 }
 
+class SearchBesideARestore : public SearchForAServer {
+ protected:
+  void meet_cluster_and_lose_it() {
+    search.on_members(dialed.at("a"), {{"a", "b", "c"}, 7}, time);
+    welcome("a");
+    search.give_up({Cause::unavailable, {}}, time);
+    wait_for(100ms);
+  }
+  bool follows(std::uint64_t generation) {
+    search.on_members(dialed.at("a"), {{}, generation}, time);
+    return !search.is_premature(dialed.at("a"), time);
+  }
+};
+
+TEST_F(SearchBesideARestore, LA11StaysWithAClusterThatNamesAPrimary) {
+  meet_cluster_and_lose_it();
+  for (int second = 0; second < 4; ++second) {
+    EXPECT_FALSE(follows(99));
+    search.on_members(dialed.at("b"), {{"a", "b", "c"}, 7}, time);
+    refuse("b", Cause::not_primary, "c");
+    wait_for(1s);
+  }
+  EXPECT_FALSE(follows(99));
+  time += 2s;
+  EXPECT_TRUE(follows(99));
+}
+
+TEST_F(SearchBesideARestore, LA11FollowsAtOnceIfTheClusterWasDissolvedOrHasStopped) {
+  meet_cluster_and_lose_it();
+  EXPECT_TRUE(follows(8));
+  refuse("b", Cause::unavailable);
+  EXPECT_FALSE(follows(99));
+  refuse("c", Cause::unavailable);
+  EXPECT_TRUE(follows(99));
+}
+
 TEST_F(SearchForAServer, IgnoresGenerationsUntilItKnowsOfACluster) {
   search.on_members(dialed.at("a"), {{}, 7}, time);
   welcome("a");

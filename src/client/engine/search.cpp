@@ -23,6 +23,8 @@ constexpr Duration longest_pause = 1s;
 constexpr Duration longest_pause_after_redirect = 400ms;
 // Failures this far apart are unrelated.
 constexpr Duration failures_remembered = 5s;
+// How long a cluster has to show a primary, once a later generation has offered a session.
+constexpr Duration clusters_head_start = 2s;
 constexpr std::size_t most_servers = 16;
 
 }  // namespace
@@ -62,6 +64,7 @@ void Search::anticipate(const std::string& successor, Time now) {
 }
 
 void Search::suspend(Time now) {
+  cluster_given_up_ = never;
   for (Server& server : servers_) {
     const Attempt attempt = server.attempt;
     if (attempt == 0 || attempt == session_ || attempt == anticipated_) continue;
@@ -85,10 +88,23 @@ void Search::on_members(Attempt attempt, const protocol::Members& members, Time 
 }
 
 bool Search::is_superseded(Attempt attempt) {
-  return server_of(attempt).generation < generation_.value_or(0);
+  return server_of(attempt).generation < generation_.value_or(0) ||
+         is_premature(attempt, link_.now());
+}
+
+bool Search::is_premature(Attempt attempt, Time now) {
+  const Server& later = server_of(attempt);
+  // Only `cluster dissolve` gives the very next generation, and it has stopped the cluster.
+  if (!generation_ || later.generation <= *generation_ + 1) return false;
+  cluster_given_up_ = std::min(cluster_given_up_, now + clusters_head_start);
+  const auto may_serve = [&](const Server& other) {
+    return &other != &later && (!other.trouble || other.in_cluster);
+  };
+  return now < cluster_given_up_ && std::ranges::any_of(servers_, may_serve);
 }
 
 Time Search::on_welcome(Attempt attempt) {
+  cluster_given_up_ = never;
   const Server& chosen = server_of(attempt);
   if (chosen.is_member || generation_) generation_ = chosen.generation;
   if (chosen.is_member || !chosen.had_last_session) ++moves_;
@@ -130,6 +146,8 @@ void Search::on_failure(Attempt attempt, const Failure& why, Time now) {
     if (is_next && other.failures == 0) other.due = std::min(other.due, now);
   }
   failed.impostor = why.cause == Cause::denied && !failed.greeted;
+  failed.in_cluster = failed.is_member && failed.generation == generation_;
+  if (failed.in_cluster && named) cluster_given_up_ = never;
   failed.trouble = why;
 }
 

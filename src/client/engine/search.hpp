@@ -16,6 +16,8 @@ namespace strake::client {
 // 3. The session's attempt ends only when the client says so, whatever becomes of the others.
 // 4. The URL's addresses are kept for good. Others last until the primary lists the cluster without
 //    them.
+// 5. A server of a later generation may be a trial of a restore, so it gets no session while the
+//    cluster serves.
 class Search {
  public:
   using Attempt = Link::Attempt;
@@ -33,8 +35,11 @@ class Search {
 
   void on_greeted(Attempt attempt, Time now);
   void on_members(Attempt attempt, const protocol::Members& members, Time now);
-  // Whether the server that welcomes this attempt is of an earlier generation than is known.
+  // Whether the server that welcomes this attempt is of an earlier generation than is known, or
+  // is premature.
   [[nodiscard]] bool is_superseded(Attempt attempt);
+  // Whether it is of a later one, and the known cluster has yet to show that it does not serve.
+  [[nodiscard]] bool is_premature(Attempt attempt, Time now);
   // It is the session's from now on, and all others end. Gives the time of its Hello.
   [[nodiscard]] Time on_welcome(Attempt attempt);
   // These two may be called again if they throw. The second is for the session's attempt or, if
@@ -67,6 +72,7 @@ class Search {
 
     std::optional<protocol::Failure> trouble;  // The last, since the last session began.
     bool impostor = false;                     // That was the wrong key.
+    bool in_cluster = false;                   // It came from a member of the known generation.
   };
 
   [[nodiscard]] Server& server_of(Attempt attempt);
@@ -79,6 +85,7 @@ class Search {
   Link& link_;
   std::vector<Server> servers_;
   std::optional<std::uint64_t> generation_;  // Nothing until a cluster is known of.
+  Time cluster_given_up_ = never;            // Set by a welcome from a later generation.
   Attempt last_attempt_ = 0;
   Attempt session_ = 0;
   Attempt anticipated_ = 0;

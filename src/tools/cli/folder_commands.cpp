@@ -11,6 +11,7 @@
 #include "cli/exit_codes.hpp"
 #include "cli/exit_deadline.hpp"
 #include "cli/streams.hpp"
+#include "folder/errors.hpp"
 #include "folder/folder.hpp"
 #include "folder/member_file.hpp"
 #include "heap/ready_memory.hpp"
@@ -117,8 +118,13 @@ void serve(const server::ServeOptions& options) {
 
 void adopt(const std::string& folder, bool new_history) {
   const Folder database(folder);
+  if (new_history && MemberFile::is_in(database.directory())) {
+    throw WrongFolder(fmt::format(
+        "{0} is a cluster member's folder. However old it is, start it, and it catches up. Only if "
+        "the other members are gone for good, run `strake cluster force {0}`",
+        folder));
+  }
   database.adopt(new_history);
-  if (new_history) MemberFile::remove(database.directory());
   if (MemberFile::is_in(database.directory())) {
     MemberFile file = MemberFile::read(database.directory());
     if (file.membership.doubt == cluster::copied_folder_doubt) file.membership.doubt.clear();
