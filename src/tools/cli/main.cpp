@@ -448,6 +448,7 @@ void run(int argc, char** argv) {
 int main(int argc, char** argv) {
   using namespace strake::cli;
   try {
+    hold_closed_streams();
     strake::heap::use_own_settings(argv);
     strake::net::ignore_openssl_settings();
     run(argc, argv);

@@ -1,5 +1,8 @@
 #include "cli/streams.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <array>
 #include <optional>
 #include <system_error>
@@ -37,6 +40,14 @@ std::optional<unsigned> layout_control(std::string_view text) {
 }
 
 }  // namespace
+
+void hold_closed_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) >= 0) continue;
+    if (open("/dev/null", stream == STDOUT_FILENO ? O_RDONLY : O_WRONLY) < 0)
+      fail("open", "/dev/null");
+  }
+}
 
 Input::Input(const std::string& path)
     : name_(path == "-" ? "standard input" : path),

@@ -7,6 +7,10 @@
 
 namespace strake::cli {
 
+// Call it first. Otherwise a file could take the number of a closed stream, and get the log's
+// lines. A closed input or output still fails when it is used.
+void hold_closed_streams();
+
 // A file, or standard input for "-". Calls throw StreamError.
 class Input {
  public:
