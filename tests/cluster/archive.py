@@ -128,6 +128,44 @@ def test_a_member_without_the_archive_is_reported():
     cluster.await_problem(f"{forgetful.name} has no archive")
 
 
+def test_members_that_all_lack_their_archive_are_reported():
+    cluster = archived_cluster()
+    for machine in cluster.machines:
+        machine.stop()
+    for machine in cluster.machines:
+        machine.flags = []
+        machine.start()
+    cluster.await_problem("running without its archive")
+
+
+def test_one_history_has_the_archive_at_a_time():
+    cluster = archived_cluster()
+    flags = ("--archive", Path("share/archive").resolve())
+    succeed(cli("restore", "backup", "later", *flags))
+    standby, *others = reversed([primary := cluster.primary(), *cluster.others(primary)])
+    for machine in others:
+        machine.kill()
+    trial = cli("serve", "later", "--listen", "127.0.0.1:0", "--memory", "256MiB", *flags)
+    assert trial.returncode == 22 and "is running" in trial.stderr, trial.stderr
+
+    standby.kill()
+    server = Server()
+    server.stop()
+    server.folder, server.flags = Path("later"), flags
+    server.start()
+    assert within(HANG_TIME, lambda: "no backup" in server.health())
+    server.stop()
+    refused = standby.cli("serve", standby.folder, "--memory", "256MiB", *flags)
+    assert refused.returncode == 19 and "went on as history" in refused.stderr, refused.stderr
+
+    succeed(cli("adopt", standby.folder, "--current"))
+    for machine in cluster.machines:
+        machine.start()
+    cluster.put("part", "last")
+    cluster.await_status(is_healthy)
+    assert restored("part") == "last"
+
+
 def test_standbys_keep_only_the_log_that_the_archive_lacks():
     cluster = archived_cluster()
     make_objects(cluster.connect(), 1000, os.urandom(7000))

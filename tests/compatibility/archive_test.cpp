@@ -165,6 +165,9 @@ TEST_F(OldArchive, CatchesUpAndCarriesOnAcrossTheUpgrade) {
   put("restarted");
   const Contents before = contents();
   ASSERT_TRUE(before.contains("name behind"));
+  // Release 0.1 recorded no backup. The restore below is still of the one that it took.
+  EXPECT_TRUE(eventually([&] { return server.log().find("has no backup") != std::string::npos; }));
+  ASSERT_THAT(run_at(url, {"backup", copy.path() / "later"}), succeeds());
   EXPECT_TRUE(
       eventually([&] { return run_at(url, {"status"}).out.find("PROBLEM") == std::string::npos; }));
   server.stop();
@@ -225,6 +228,7 @@ TEST_F(UnmountedOldArchive, AC9IsMissedIfNothingCanBeRecorded) {
 TEST_F(UnmountedOldArchive, AC1BegunAfreshTakesTheOldFilesBack) {
   serve("database");
   ASSERT_TRUE(missed());
+  fs::create_directory(archive / fs::directory_iterator(away)->path().filename());
   ASSERT_THAT(run_at(url, {"backup", copy.path() / "afresh"}), succeeds());
   put("upgraded");
   const Contents before = contents();

@@ -1,4 +1,5 @@
 // Restores the accounts of an archive that release 0.2 wrote, and carries on in it. See README.md.
+#include "archive/state.hpp"
 #include "folder/folder.hpp"
 #include "operations/accounts_fixture.hpp"
 
@@ -57,6 +58,27 @@ TEST_F(ReleasedAccounts, AreRestoredWithAChangeThatNoServerLogged) {
   EXPECT_EQ(accounts_in(target), at_the_end);
   serve(target);
   EXPECT_THAT(run_at(url("rekeyed-admin"), {"get", "fifth"}), prints("fifth"));
+}
+
+TEST_F(ReleasedAccounts, KA16AnArchiveThatShowsNoBackupIsAProblemUntilOneFinishes) {
+  // What that release records until its first backup has finished.
+  const Directory database(copy.path() / "database");
+  ArchiveState state = ArchiveState::read(database, archived_histories(Directory(archive)).at(0));
+  state.needed_from = 0;
+  state.write(database);
+  ASSERT_THAT(run_strake({"adopt", database.path(), "--current"}), succeeds());
+  server.set_flags({"--archive", archive});
+  serve(database.path());
+  const auto says = [&](const char* words) {
+    return run_at(url("rekeyed-admin"), {"status"}).out.find(words) != std::string::npos;
+  };
+  for (int run = 0; run < 2; ++run, server.restart()) {
+    ASSERT_TRUE(eventually([&] { return says("has no backup"); }));
+  }
+  ASSERT_THAT(run_at(url("rekeyed-admin"), {"backup", target}), succeeds());
+  for (int run = 0; run < 2; ++run, server.restart()) {
+    EXPECT_TRUE(eventually([&] { return !says("PROBLEM"); }));
+  }
 }
 
 TEST_F(ReleasedAccounts, KeepLaterRevocationsAndKeys) {

@@ -63,8 +63,9 @@ def without_archive(server):
 
 
 @contextlib.contextmanager
-def archive_away():
+def archive_away(server):
     Path("archive").rename("away")
+    Path(server.folder, "archive-link").unlink()  # Or its next start would wait.
     yield
     Path("away").rename("archive")
 
@@ -80,7 +81,7 @@ def commit_twice(server):
 
 def test_change_after_a_crash_while_the_archive_is_stuck():
     server = backed_up()
-    with archive_away():
+    with archive_away(server):
         server.start()
         earlier = commit_twice(server)
         server.process.kill()
@@ -109,7 +110,7 @@ def test_name_comes_back_after_a_run_without_the_archive():
 
 def test_name_comes_back_while_the_archive_is_stuck():
     server = backed_up()
-    with archive_away():
+    with archive_away(server):
         server.start()
         succeed(cli("user", "revoke", server.folder, "leaver"))
         earlier = commit_twice(server)
@@ -120,7 +121,7 @@ def test_name_comes_back_while_the_archive_is_stuck():
 
 def test_adoption_while_the_archive_is_stuck():
     server = backed_up()
-    with archive_away():
+    with archive_away(server):
         server.start()
         earlier = commit_twice(server)
         server.account("joiner", "read-write")

@@ -1,10 +1,17 @@
 """A backup gets the archive past an unreadable newest file that no `.end` file names."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import HANG_TIME, SOURCE, Fault, Server, attempt, cli, require, succeed, within
 
 DISK_ERROR = 18  # An exit code.
+
+
+def end_the_wait(server):
+    waited = within(HANG_TIME, lambda: "nobody is served" in server.log())
+    (server.folder / "archive-link").unlink()
+    return waited
 
 
 def back_up_at_the_upgrade(folder):
@@ -16,7 +23,10 @@ def back_up_at_the_upgrade(folder):
     server.folder, server.flags = Path(folder), ("--archive", Path("archive").resolve())
     succeed(cli("adopt", server.folder, "--current"))
     fault.begin()
-    server.start()
+    with ThreadPoolExecutor() as pool:
+        waited = pool.submit(end_the_wait, server)
+        server.start()
+    assert waited.result(), "it served without knowing where the archive ends"
     server.url = succeed(cli("url", server.folder, "--address", server.address))
     require(within(HANG_TIME, lambda: "is stuck" in server.health()), "the archive to be stuck")
     succeed(server.cli("backup", "upgraded"))

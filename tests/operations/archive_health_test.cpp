@@ -198,7 +198,7 @@ TEST_F(Archive, AC2TheOldFilesCanBeCopiedOverANewFolder) {
   fs::rename(folder, old);
   const fs::path new_disk = scratch.path() / "new-disk";
   server.set_flags({"--archive", new_disk});
-  server.start();
+  server.start_unchecked();
   const CommitNumber last = write("new");
   ASSERT_TRUE(caught_up());
   server.stop();
@@ -428,7 +428,7 @@ TEST_F(FaultyArchive, BQ8ABackupHidesNoUnreadableFileFromARestore) {
   const fs::path unreadable = newest_file_in(folder);
   faults.turn_on("bad-sector");
   faults.turn_on("stall");  // So nothing can take that file's place.
-  server.start();
+  server.start_unchecked();
   ASSERT_TRUE(reports(unreadable));
   ASSERT_THAT(ask({"backup", scratch.path() / "later"}), succeeds());
   // It has got as far as it can.
@@ -453,7 +453,7 @@ TEST_F(FaultyArchive, BQ2ABackupDuringAReadOutageCostsNoFile) {
   folder.remove(archive_end_name);  // The outage would leave it blank.
   faults.turn_on("sector-at", 0);
   faults.turn_on("bad-sector");
-  server.start();
+  server.start_unchecked();
   ASSERT_TRUE(reports("is stuck"));
   ASSERT_THAT(ask({"backup", scratch.path() / "third"}), succeeds());
   ASSERT_TRUE(caught_up());
@@ -641,9 +641,10 @@ class EmptiedArchive : public Archive {
 };
 
 TEST_F(EmptiedArchive, W9IsLeftAloneUntilItsFilesAreBack) {
-  server.start();
+  server.start_unchecked();
   write("kept");
-  server.restart();
+  server.kill();
+  server.start_unchecked();
   const CommitNumber last = write("kept too");
   EXPECT_TRUE(reports("is its disk mounted?"));
   ASSERT_TRUE(fs::is_empty(archive));
@@ -653,7 +654,9 @@ TEST_F(EmptiedArchive, W9IsLeftAloneUntilItsFilesAreBack) {
 }
 
 TEST_F(EmptiedArchive, W9IsBegunAfreshByABackup) {
-  server.start();
+  server.start_waiting();
+  fs::create_directory(archive / fs::directory_iterator(away)->path().filename());
+  server.await_ready();
   EXPECT_TRUE(reports("take a new backup"));
   back_up_again();
   const CommitNumber last = write("afresh");
@@ -661,10 +664,53 @@ TEST_F(EmptiedArchive, W9IsBegunAfreshByABackup) {
   EXPECT_THAT(restore(), reaches(last));
 }
 
+TEST_F(EmptiedArchive, KA15IsNotBegunAfreshByABackupAlone) {
+  fs::remove(server.folder() / "archive-link");
+  server.start();
+  back_up_again();
+  const CommitNumber last = write("kept");
+  EXPECT_TRUE(reports("is its disk mounted?"));
+  ASSERT_TRUE(fs::is_empty(archive));
+  fs::rename(away, archive);
+  EXPECT_TRUE(healthy());
+  EXPECT_THAT(restore(), reaches(last));
+}
+
+TEST_F(Archive, KA15ANewHistoryTakesNoBareMountPointForIt) {
+  const fs::path away = scratch.path() / "away";
+  for (const bool restored : {true, false}) {
+    SCOPED_TRACE(restored);
+    server.stop();
+    if (restored) fs::remove_all(server.folder());
+    ASSERT_THAT(restored ? run_strake({"restore", backup, server.folder(), "--archive", archive})
+                         : run_strake({"adopt", server.folder(), "--new-history"}),
+                succeeds());
+    fs::rename(archive, away);
+    fs::create_directory(archive);
+    server.start_unchecked();
+    back_up_again();
+    const CommitNumber last = write("confirmed");
+    EXPECT_TRUE(reports("is its disk mounted?"));
+    ASSERT_TRUE(fs::is_empty(archive));
+    fs::rename(away, archive);
+    EXPECT_TRUE(healthy());
+    EXPECT_THAT(restore(), reaches(last));
+  }
+}
+
+TEST_F(Archive, LA9ARunWithoutItIsAProblemUntilItsLinkIsRemoved) {
+  server.set_flags({});
+  server.restart();
+  back_up_again();
+  ASSERT_THAT(get("/health"), HasSubstr("running without its archive"));
+  fs::remove(server.folder() / "archive-link");
+  EXPECT_TRUE(healthy());
+}
+
 TEST_F(EmptiedArchive, E5OnANewDiskRestoresWithTheOldOnesFiles) {
   const fs::path new_disk = scratch.path() / "new-disk";
   server.set_flags({"--archive", new_disk});
-  server.start();
+  server.start_unchecked();
   const CommitNumber last = write("on the new disk");
   EXPECT_TRUE(reports("gap"));
   const fs::path folder = history_folder().filename();

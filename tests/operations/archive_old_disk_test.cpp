@@ -47,8 +47,8 @@ class OldDisk : public FaultyArchive {
     }
   }
 
-  [[nodiscard]] std::string served() {
-    server.start();
+  [[nodiscard]] std::string served(bool checked = true) {
+    checked ? server.start() : server.start_unchecked();
     db = connect();
     return text(db, parts[0]);
   }
@@ -58,7 +58,7 @@ class OldDisk : public FaultyArchive {
     fs::remove(own_archive / archive_end_name);
     faults.turn_on("sector-at", 0);
     faults.turn_on("bad-sector");
-    ASSERT_EQ(served(), "old");
+    ASSERT_EQ(served(/*checked=*/false), "old");
     ASSERT_TRUE(reports("is stuck"));
     for (const char* name : {"second", "third"}) {
       ASSERT_THAT(ask({"backup", scratch.path() / name}), succeeds());
@@ -110,6 +110,63 @@ TEST_F(OldDisk, CanBeKeptWithANewArchive) {
   EXPECT_THAT(run_strake({"restore", backup, target, "--archive", new_archive}), reaches(later));
 }
 
+TEST_F(OldDisk, KA1IsRefusedByAnArchiveThatTheStartDoesNotName) {
+  server.set_flags({});
+  expect_refusal();
+}
+
+TEST_F(OldDisk, KA1IsRefusedThoughTheStartNamesANewArchive) {
+  server.set_flags({"--archive", scratch.path() / "other"});
+  expect_refusal();
+}
+
+TEST_F(Archive, KA1IsAwaitedThoughTheStartDoesNotNameIt) {
+  server.stop();
+  fs::rename(archive, scratch.path() / "away");
+  server.set_flags({});
+  server.start_waiting();
+  server.stop();
+  server.start_waiting();
+  fs::rename(scratch.path() / "away", archive);
+  server.await_ready();
+}
+
+TEST_F(OldDisk, KA2ServesNobodyUntilItsArchiveIsMounted) {
+  fs::rename(archive, scratch.path() / "away");
+  fs::create_directory(archive);
+  const ReservedPort metrics;
+  server.set_flags({"--archive", archive, "--metrics", metrics.address()});
+  server.start_waiting();
+  EXPECT_TRUE(eventually([&] {
+    return run({"curl", "--silent", "--noproxy", "*", "--write-out", "%{http_code}",
+                metrics.address() + "/health"})
+        .out.ends_with("archive-link\n503");
+  }));
+  fs::rename(scratch.path() / "away", archive);
+  expect_halt();
+  EXPECT_THAT(server.log(), testing::Not(HasSubstr(" ready ")));
+}
+
+TEST_F(OldDisk, KA2ServesNobodyUntilItsArchiveAnswers) {
+  fs::remove(own_archive / archive_end_name);
+  faults.turn_on("sector-at", 0);
+  for (const char* fault : {"bad-sector", "held-sector"}) faults.turn_on(fault);
+  server.start_waiting();
+  for (const char* fault : {"bad-sector", "held-sector"}) faults.turn_off(fault);
+  expect_halt();
+  EXPECT_THAT(server.log(), testing::Not(HasSubstr(" ready ")));
+}
+
+TEST_F(OldDisk, KA12IsJudgedAlikeByVerifyAndServe) {
+  expect_refusal();
+  EXPECT_THAT(run_strake({"verify", server.folder()}), fails(Exit::halted, "old disk"));
+  fs::remove_all(server.folder());
+  fs::rename(current, server.folder());
+  write_file(server.folder() / "address", read_file(server.folder() / "archive-state"));
+  EXPECT_THAT(run_strake({"verify", server.folder()}), succeeds());
+  EXPECT_EQ(served(), "confirmed");
+}
+
 TEST_F(OldDisk, StaysRefusedWithoutTheArchive) {
   expect_refusal();
   server.set_flags({});
@@ -117,6 +174,7 @@ TEST_F(OldDisk, StaysRefusedWithoutTheArchive) {
 }
 
 TEST_F(OldDisk, IsRefusedAfterItHasMadeCommitsOfItsOwn) {
+  fs::remove(server.folder() / "archive-link");
   server.set_flags({});
   ASSERT_EQ(served(), "old");
   for (int i = 0; i < 5; ++i) write("astray " + std::to_string(i));
@@ -151,7 +209,7 @@ class OldDiskWithAnUnreadFile : public OldDisk {
     struct stat newest{};
     ASSERT_EQ(stat(newest_file_in(own_archive).c_str(), &newest), 0);
     faults.turn_on("bad-start", static_cast<std::int64_t>(newest.st_ino));
-    ASSERT_EQ(served(), "old");
+    ASSERT_EQ(served(/*checked=*/false), "old");
     ASSERT_THAT(ask({"backup", later_backup}), succeeds());
     ASSERT_TRUE(healthy());
   }
@@ -182,7 +240,7 @@ TEST_F(OldDiskWithAnUnreadFile, IsRefusedAtALaterStart) {
 
 TEST_F(OldDisk, StopsOnceAMissingArchiveIsBack) {
   fs::rename(archive, scratch.path() / "away");
-  ASSERT_EQ(served(), "old");
+  ASSERT_EQ(served(/*checked=*/false), "old");
   write("astray");
   EXPECT_TRUE(reports("is its disk mounted?"));
   fs::rename(scratch.path() / "away", archive);
@@ -231,7 +289,7 @@ TEST_F(OldDisk, StopsOnceAnArchiveThatHungAnswers) {
   faults.turn_on("sector-at", 0);
   faults.turn_on("bad-sector");
   faults.turn_on("held-sector");
-  ASSERT_EQ(served(), "old");
+  ASSERT_EQ(served(/*checked=*/false), "old");
   EXPECT_TRUE(reports("the archive is"));
   faults.turn_off("bad-sector");
   faults.turn_off("held-sector");

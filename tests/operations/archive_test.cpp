@@ -42,7 +42,7 @@ class StuckArchive : public Archive {
     server.stop();
     fs::rename(archive, away);
     write_file(archive, "in the way");
-    server.start();
+    server.start_unchecked();
     EXPECT_TRUE(eventually([&] { return get("/health").starts_with("the archive is stuck"); }));
   }
 
@@ -57,7 +57,8 @@ class StuckArchive : public Archive {
 
 TEST_F(StuckArchive, IsReportedAndLosesNothingWithinItsLimit) {
   write(noise(8 << 20));
-  server.restart();
+  server.kill();
+  server.start_unchecked();
   write("kept");
   EXPECT_TRUE(eventually([&] { return server.log().find("is stuck") != std::string::npos; }));
   free();

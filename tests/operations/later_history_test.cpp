@@ -57,67 +57,6 @@ TEST_F(LaterHistory, IsNamedWithoutItsEndWhenItsNewestFileHasNoCommit) {
   EXPECT_THAT(restore(), fails(Exit{}, "cannot know whether history " + history));
 }
 
-TEST_F(LaterHistory, IsAProblemForTheFolderThatItLeftUntilABackup) {
-  server.stop();
-  std::ignore = Database(std::move(db));
-  const fs::path older = scratch.path() / "older";
-  fs::copy(server.folder(), older, fs::copy_options::recursive);
-  ASSERT_THAT(run_strake({"adopt", server.folder(), "--new-history"}), succeeds());
-  server.start();
-  ASSERT_THAT(run_at(server.url(), {"put", "note"}, "later"), succeeds());
-  ASSERT_TRUE(caught_up());
-  const std::string later = history_folder().filename();
-  server.stop();
-  fs::remove_all(server.folder());
-  fs::rename(older, server.folder());
-  ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
-  for (int run = 0; run < 2; ++run) {
-    server.start();
-    ASSERT_TRUE(reports("went on as history " + later));
-    server.stop();
-  }
-
-  // It is kept on purpose, as after a trial.
-  server.start();
-  ASSERT_THAT(run_at(server.url(), {"put", "note"}, "newest"), succeeds());
-  ASSERT_THAT(ask({"backup", scratch.path() / "kept"}), succeeds());
-  EXPECT_TRUE(healthy());
-  server.restart();
-  EXPECT_TRUE(healthy());
-  const Ran restored = restore();
-  EXPECT_THAT(restored, fails(Exit{}, "went on as history " + later));
-  EXPECT_THAT(restored.err, testing::Not(HasSubstr("not the newest")));
-}
-
-TEST_F(LaterHistory, IsAProblemForTheFolderFromBeforeARestore) {
-  server.stop();
-  ASSERT_THAT(restore(), succeeds());
-  ServerProcess restored;
-  restored.stop();
-  fs::remove_all(restored.folder());
-  fs::rename(target, restored.folder());
-  restored.set_flags({"--archive", archive});
-  restored.start();
-  restored.stop();
-  server.start();
-  EXPECT_TRUE(reports("went on as history"));
-}
-
-TEST_F(LaterHistory, IsNoProblemIfItIsATrialBesideTheOriginalOrAnotherDatabase) {
-  ASSERT_THAT(restore(), succeeds());
-  ServerProcess trial({.flags = {"--archive", archive}});
-  trial.stop();
-  fs::remove_all(trial.folder());
-  fs::rename(target, trial.folder());
-  trial.start();
-  write("the original goes on");
-  server.stop();
-  ServerProcess other({.flags = {"--archive", archive}});
-  ASSERT_THAT(run_at(other.url(), {"put", "note"}, "other"), succeeds());
-  server.start();
-  EXPECT_TRUE(healthy());
-}
-
 TEST_F(LaterHistory, IsNotNamedWithoutCommits) {
   replace_database({"restore", "--archive", archive, backup});
   ASSERT_TRUE(caught_up());

@@ -218,7 +218,7 @@ TEST_F(DamagedAfterTheCommit, AServerWritesTheRevocationAgain) {
 // Accounts change among commits that the archive takes only afterwards.
 class LateAccounts : public FaultyArchive {
  protected:
-  void change_between_commits() {
+  void change_between_commits(bool archive_is_away = false) {
     before_ = write("before");
     write("just before");
     EXPECT_THAT(add(server.folder(), "stayer"), unarchived());
@@ -228,7 +228,7 @@ class LateAccounts : public FaultyArchive {
     server.kill();
     EXPECT_THAT(revoke(server.folder(), "visitor"), succeeds());
     EXPECT_THAT(add(server.folder(), "joiner"), succeeds());
-    server.start();
+    archive_is_away ? server.start_unchecked() : server.start();
     after_ = write("after");
     write("last");
   }
@@ -259,8 +259,8 @@ TEST_F(LateAccounts, KeepTheirPlacesInAStuckArchiveWhateverTheClock) {
   server.stop();
   fs::rename(archive, away);
   faults.turn_on("clock", -3600);  // The server's, and not the commands'.
-  server.start();
-  change_between_commits();
+  server.start_unchecked();
+  change_between_commits(/*archive_is_away=*/true);
   fs::rename(away, archive);
   expect_each_commit_to_have_its_own();
 }

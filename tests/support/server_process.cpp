@@ -65,12 +65,30 @@ std::string ServerProcess::add_user(const std::string& name, const std::string& 
   return ask_strake({"user", "add", folder(), name, "--role", role, "--address", port_.address()});
 }
 
-void ServerProcess::start() {
+void ServerProcess::launch() {
   check(!up_, "a test starts one server at a time");
   process_.emplace(
       joined(options_.wrapper, strake_command(joined({"serve", folder(), "--listen",
                                                       port_.address(), "--memory", options_.memory},
                                                      options_.flags))));
+}
+
+void ServerProcess::start_waiting() {
+  launch();
+  const auto has = [this](const char* words) { return log().find(words) != std::string::npos; };
+  std::ignore = eventually([&] { return has("nobody is served") || has(" ready ") || !running(); });
+  if (has(" ready ") || !has("nobody is served")) {
+    throw std::runtime_error("the server did not wait:\n" + log());
+  }
+}
+
+void ServerProcess::start_unchecked() {
+  start_waiting();
+  std::filesystem::remove(folder() / "archive-link");
+  await_ready();
+}
+
+void ServerProcess::await_ready() {
   const auto ready = [this] { return log().find(" ready ") != std::string::npos; };
   if (!eventually([&] { return ready() || !process_->running(); }) || !ready()) {
     throw std::runtime_error("the server did not start:\n" + log());

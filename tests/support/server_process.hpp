@@ -53,7 +53,15 @@ class ServerProcess {
   // For later starts.
   void set_flags(Command flags) { options_.flags = std::move(flags); }
   // Returns once the server is ready.
-  void start();
+  void start() {
+    launch();
+    await_ready();
+  }
+  // Returns once it says that it serves nobody until it has read its archive.
+  void start_waiting();
+  // Likewise, and then takes the step that has it serve all the same.
+  void start_unchecked();
+  void await_ready();
   // As in a crash.
   void kill();
   // Asks it to stop, and waits until it has.
@@ -74,6 +82,7 @@ class ServerProcess {
   [[nodiscard]] pid_t pid() const { return process_->pid(); }
 
  private:
+  void launch();
   void end_with(int signal, int expected_code);
 
   ServerOptions options_;

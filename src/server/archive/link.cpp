@@ -1,5 +1,7 @@
 #include "archive/link.hpp"
 
+#include <sstream>
+
 #include <fmt/core.h>
 
 #include "archive/format.hpp"
@@ -9,6 +11,7 @@ namespace strake {
 namespace {
 
 // The fingerprint of the database's folder, a space, the archive's path, a zero and its own path.
+// Until the archive is reached the first path is empty, and its place follows another zero.
 constexpr const char* link_file = "archive-link";
 
 std::string link_prefix(const Directory& database) {
@@ -35,21 +38,41 @@ bool has_twin_at(const Directory& database, const std::filesystem::path& path) {
          link_text(*home).starts_with(link_prefix(database));
 }
 
+void write_link(const Directory& database, const std::string& folder, const std::string& rest) {
+  const std::string text = link_prefix(database) + folder + '\0' +
+                           std::filesystem::absolute(database.path()).string() + rest;
+  if (readable_link_text(database) != text) replace_file(database, link_file, text);
+}
+
 }  // namespace
 
-void link_archive(const Directory& database, const std::optional<std::filesystem::path>& folder) {
-  if (!folder) {
-    if (database.remove(link_file)) database.force();
-    return;
-  }
-  const std::string text = link_prefix(database) + folder->string() + '\0' +
-                           std::filesystem::absolute(database.path()).string();
-  if (readable_link_text(database) != text) replace_file(database, link_file, text);
+ArchiveLink read_link(const Directory& database) {
+  const std::string text = readable_link_text(database);
+  std::istringstream fields(text);
+  std::string print;
+  std::getline(fields, print, ' ');
+  std::array<std::string, 3> paths;
+  for (std::string& path : paths) std::getline(fields, path, '\0');
+  const auto& [folder, home, unreached] = paths;
+  if (!home.starts_with('/')) return {};
+  return {.archive = folder.empty() ? std::filesystem::path(unreached)
+                                    : std::filesystem::path(folder).parent_path(),
+          .reached = !folder.empty(),
+          .is_own = text.starts_with(link_prefix(database))};
+}
+
+void link_archive(const Directory& database, const std::filesystem::path& folder) {
+  write_link(database, folder, "");
+}
+
+void link_unreached_archive(const Directory& database, const std::filesystem::path& archive) {
+  write_link(database, "", '\0' + archive.string());
 }
 
 void expect_archive(const Directory& database, const std::optional<std::filesystem::path>& folder) {
   const std::string known = link_prefix(database) + (folder ? folder->string() + '\0' : "");
-  if (!link_text(database).starts_with(known)) link_archive(database, "");
+  if (link_text(database).starts_with(known)) return;
+  link_unreached_archive(database, folder.value_or("").parent_path());
 }
 
 void check_link(const Directory& database) { std::ignore = link_text(database); }
@@ -63,7 +86,7 @@ std::filesystem::path linked_archive(const Directory& database) {
   const std::string prefix = link_prefix(database);
   const std::size_t zero = text.find('\0');
   if (!text.starts_with(prefix) || zero == std::string::npos ||
-      has_twin_at(database, text.substr(zero + 1))) {
+      has_twin_at(database, &text[zero + 1])) {
     throw DiskError("this folder was copied, and has not been served with an archive since");
   }
   const std::filesystem::path folder = text.substr(prefix.size(), zero - prefix.size());

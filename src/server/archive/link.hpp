@@ -9,10 +9,19 @@
 // Calls throw DiskError.
 namespace strake {
 
-// Tells commands which of the archive's folders the database has, or that it has none.
-void link_archive(const Directory& database, const std::optional<std::filesystem::path>& folder);
-// Tells them that it has an archive which has yet to be reached, unless they know of `folder` or,
-// with none given, of any.
+struct ArchiveLink {
+  std::filesystem::path archive;  // Empty if it is unknown.
+  bool reached = false;           // It has files of the database's history.
+  bool is_own = false;            // The link was not copied from another folder.
+};
+
+// A blank one if it is missing or cannot be read.
+[[nodiscard]] ArchiveLink read_link(const Directory& database);
+// Tells commands which of the archive's folders the database has.
+void link_archive(const Directory& database, const std::filesystem::path& folder);
+// Tells them that it has an archive which has yet to be reached.
+void link_unreached_archive(const Directory& database, const std::filesystem::path& archive);
+// Likewise, unless they know of `folder` or, with none given, of any.
 void expect_archive(const Directory& database, const std::optional<std::filesystem::path>& folder);
 // Reads the link, only to find a bad sector.
 void check_link(const Directory& database);

@@ -1,5 +1,6 @@
 #include "archive/state.hpp"
 
+#include <fmt/core.h>
 #include <strake/text.hpp>
 
 #include "files/slot_file.hpp"
@@ -7,23 +8,33 @@
 namespace strake {
 namespace {
 
-constexpr const char* state_file = "archive-state";
-
 std::optional<ArchiveState> readable_state(const Directory& database) {
   bool unreadable = false;
-  return SlotFile::read<ArchiveState>(database, state_file, &unreadable);
+  return SlotFile::read<ArchiveState>(database, ArchiveState::file_name, &unreadable);
+}
+
+// Of any history, or of none if it cannot be read.
+ArchiveState whatever_state(const Directory& database) {
+  try {
+    return readable_state(database).value_or(ArchiveState{});
+  } catch (const Error&) {
+    return {};
+  }
 }
 
 }  // namespace
 
 ArchiveState ArchiveState::read(const Directory& database, std::uint64_t history) {
   const auto state = readable_state(database);
-  return state && state->history == history ? *state : blank(history);
+  if (state && state->history == history) return *state;
+  ArchiveState fresh = blank(history);
+  if (state) fresh.place = state->place;
+  return fresh;
 }
 
 void ArchiveState::write(const Directory& database) const {
-  SlotFile::replace_if_unreadable(database, state_file, encode(*this));
-  SlotFile file(database, state_file, encode(*this));
+  SlotFile::replace_if_unreadable(database, file_name, encode(*this));
+  SlotFile file(database, file_name, encode(*this));
   for (int block = 0; block < 2; ++block) {  // So that a reader needs only one of them.
     file.write(encode(*this));
     file.force();
@@ -31,22 +42,54 @@ void ArchiveState::write(const Directory& database) const {
 }
 
 void ArchiveState::check(const Directory& database) {
-  std::ignore = SlotFile::read<ArchiveState>(database, state_file);
+  std::ignore = SlotFile::read<ArchiveState>(database, file_name);
 }
 
-bool ArchiveState::is_in(const Directory& database) { return database.contains(state_file); }
+bool ArchiveState::is_in(const Directory& database) { return database.contains(file_name); }
 
 std::uint64_t ArchiveState::revision_in(const Directory& database) {
-  try {
-    return readable_state(database).value_or(ArchiveState{}).revision;
-  } catch (const Error&) {
-    return 0;
-  }
+  return whatever_state(database).revision;
 }
 
 std::uint64_t ArchiveState::place_of(const std::filesystem::path& archive) {
   const std::string path = (std::filesystem::absolute(archive) / "").lexically_normal();
   return storage::checksum(bytes_of(path), 0);
+}
+
+Pedigree pedigree_of(const Directory& database, std::uint64_t history,
+                     const std::optional<Accounts>& accounts) {
+  Pedigree pedigree = Pedigree::of(history, accounts);
+  pedigree.ancestors.push_back(whatever_state(database).history);
+  return pedigree;
+}
+
+void require_mounted(const std::filesystem::path& archive, std::uint64_t history, bool of_its_own) {
+  const auto found = Directory::find(archive);
+  const auto histories = found ? archived_histories(*found) : std::vector<std::uint64_t>();
+  if (of_its_own ? std::ranges::count(histories, history) > 0 : !histories.empty()) return;
+  throw Error(fmt::format(
+      "{} no longer has its files: is its disk mounted? Put them back or, to begin it afresh, make "
+      "the folder {} as the server's user and take a new backup",
+      archive.string(), (archive / history_folder_name(history)).string()));
+}
+
+// A backup at the archive's first commit has begun another file there, and so has each upgrade.
+bool shows_no_backup(const Directory& folder, std::uint64_t history, CommitNumber needed_from) {
+  try {
+    std::optional<std::uint32_t> format;
+    for (const CommitNumber file : archived_files(folder)) {
+      if (file < needed_from) return false;
+      const ArchiveFileReader reader(folder, history, file);
+      if (start_of(file, reader.header()) != needed_from) break;
+      const auto earlier = std::exchange(format, reader.records().format());
+      if (earlier == format) return false;
+      const bool pruned = reader.header() && reader.header()->previous;
+      if (!earlier && (pruned || format == record_format)) return false;
+    }
+    return format.has_value();
+  } catch (const Error&) {
+    return false;  // The writer or the survey reports it.
+  }
 }
 
 }  // namespace strake

@@ -1,15 +1,18 @@
 #pragma once
 #include <optional>
 
-#include "store/directory.hpp"
+#include "archive/succession.hpp"
 
 namespace strake {
 
 // What a database remembers of its archive, in its own folder: an archive that is empty, or has
 // lost files, cannot say so itself. Calls throw DiskError.
 struct ArchiveState {
+  static constexpr const char* file_name = "archive-state";
+
   std::uint64_t history = 0;
-  std::optional<std::uint64_t> place;  // Of the folder that has been given files.
+  // Of the folder that has been given files: an earlier history's, while there is no newest file.
+  std::optional<std::uint64_t> place;
   // The commit of the newest backup or, until one finishes, the one before the first file.
   std::optional<CommitNumber> needed_from;
   std::optional<CommitNumber> newest_file;  // No folder has a later one.
@@ -17,17 +20,19 @@ struct ArchiveState {
   // No backup has finished since the archive began. Release 0.2 did not record that, and what it
   // wrote reads as false.
   bool lacks_backup = false;
-  // One that began while this history was not served, and since its newest backup.
+  // One that release 0.3 found to have begun since this history's newest backup.
   std::optional<std::uint64_t> later_history;
 
   bool operator==(const ArchiveState&) const = default;
+  // Whether that place was given files of this history.
+  [[nodiscard]] bool has_had_files() const { return place && newest_file; }
 
   // Of a history that has yet to be archived or backed up.
   [[nodiscard]] static ArchiveState blank(std::uint64_t history) {
     return {.history = history, .lacks_backup = true};
   }
-  // A blank one if the database has none for this history. If one block is bad it takes the other,
-  // which has the same unless a write was cut short. Throws Corrupt.
+  // If the database has none for this history, one that has only the place. If one block is bad it
+  // takes the other, which has the same unless a write was cut short. Throws Corrupt.
   [[nodiscard]] static ArchiveState read(const Directory& database, std::uint64_t history);
   void write(const Directory& database) const;
   // Reads both blocks, only to find damage. Throws Corrupt.
@@ -39,5 +44,16 @@ struct ArchiveState {
   // Follows no link, as a link to an empty disk is the same place.
   [[nodiscard]] static std::uint64_t place_of(const std::filesystem::path& archive);
 };
+
+// Its ancestors include the history that the database last archived.
+[[nodiscard]] Pedigree pedigree_of(const Directory& database, std::uint64_t history,
+                                   const std::optional<Accounts>& accounts);
+// For an archive that has had files, `of_its_own` or of an earlier history. Throws Error if their
+// folder is not there.
+void require_mounted(const std::filesystem::path& archive, std::uint64_t history, bool of_its_own);
+// Releases before 0.3 did not record whether there was a backup. Says whether they began the
+// history's `folder`, and neither it nor `needed_from` shows one.
+[[nodiscard]] bool shows_no_backup(const Directory& folder, std::uint64_t history,
+                                   CommitNumber needed_from);
 
 }  // namespace strake

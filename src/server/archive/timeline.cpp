@@ -20,33 +20,6 @@ std::optional<ArchiveEnd> readable_end(const Directory& folder) {
   return std::nullopt;
 }
 
-// Whether the history has that origin, and its first commit is later than `time`. An adopted one
-// may begin by repeating some of those that `epochs` made, which do not count.
-bool began_after(const Directory& folder, std::uint64_t history, const std::string& origin,
-                 std::chrono::system_clock::time_point time, std::span<const Epoch> epochs) {
-  bool related = false;
-  bool later = false;
-  for (const CommitNumber file : archived_files(folder)) {
-    ArchiveFileReader reader(folder, history, file);
-    reader.drop_leading_parts();
-    while (const auto record = reader.next()) {
-      const auto* change = std::get_if<AccountRecord>(&*record);
-      const auto* commit = std::get_if<WholeCommit>(&*record);
-      if (change != nullptr && !related) {  // A restore logs the accounts after its commits.
-        Accounts accounts;
-        apply_record(accounts, *change);
-        if (accounts.server.origin != origin) return false;
-        related = true;
-      } else if (commit != nullptr && reader.through().epoch != epoch_of(commit->number, epochs)) {
-        if (commit->time <= time) return false;
-        later = true;
-      }
-      if (related && later) return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 Readable last_readable(const Directory& folder, std::uint64_t history,
@@ -105,24 +78,48 @@ void require_confirmed_accounts(const Directory& folder, AccountsMark own) {
   if (const auto end = readable_end(folder)) require_own_change(folder, end->accounts, own);
 }
 
-std::optional<std::uint64_t> later_history(const Directory& archive, std::uint64_t history,
-                                           const std::string& origin,
-                                           std::span<const Epoch> epochs) {
-  const auto folder_of = [&](std::uint64_t of) {
-    return Directory(archive.path() / history_folder_name(of));
-  };
-  const auto own = readable_end(folder_of(history));
-  if (!own) return std::nullopt;
-  for (const std::uint64_t other : archived_histories(archive)) {
-    try {
-      const Directory folder = folder_of(other);
-      const auto end = readable_end(folder);
-      if (end && end->time > own->time && began_after(folder, other, origin, own->time, epochs))
-        return other;
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): this history needs none of it.
+void require_known_end(const Directory& folder, std::uint64_t history,
+                       std::span<const Epoch> epochs, AccountsMark accounts) {
+  if (const auto end = readable_end(folder)) {
+    require_own_commit(folder, end->through, epochs);
+    return require_own_change(folder, end->accounts, accounts);
+  }
+  const Readable found = last_readable(folder, history, archived_files(folder));
+  if (found.last) require_own_commit(folder, *found.last, epochs);
+  require_own_change(folder, found.accounts, accounts);
+  if (!found.refused) return;
+  throw DiskError(
+      fmt::format("neither the end nor the newest file in {} can be read", folder.path().string()));
+}
+
+// An adopted history may begin by repeating some of the commits that `epochs` made.
+bool began_after(const Directory& archive, std::uint64_t history, std::uint64_t earlier,
+                 const std::string& origin, std::span<const Epoch> epochs) {
+  const Directory folder(archive.path() / history_folder_name(history));
+  const auto end = readable_end(folder);
+  const auto last_served = readable_end(Directory(archive.path() / history_folder_name(earlier)));
+  if (!end || !last_served || end->time <= last_served->time) return false;
+  bool related = false;
+  bool later = false;
+  for (const CommitNumber file : archived_files(folder)) {
+    ArchiveFileReader reader(folder, history, file);
+    reader.drop_leading_parts();
+    while (const auto record = reader.next()) {
+      const auto* change = std::get_if<AccountRecord>(&*record);
+      const auto* commit = std::get_if<WholeCommit>(&*record);
+      if (change != nullptr && !related) {  // A restore logs the accounts after its commits.
+        Accounts accounts;
+        apply_record(accounts, *change);
+        if (accounts.server.origin != origin) return false;
+        related = true;
+      } else if (commit != nullptr && reader.through().epoch != epoch_of(commit->number, epochs)) {
+        if (commit->time <= last_served->time) return false;
+        later = true;
+      }
+      if (related && later) return true;
     }
   }
-  return std::nullopt;
+  return false;
 }
 
 }  // namespace strake

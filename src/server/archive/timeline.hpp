@@ -40,11 +40,14 @@ void require_confirmed_commits(const Directory& folder, std::uint64_t history,
 void require_own_change(const Directory& folder, AccountsMark change, AccountsMark own);
 void require_confirmed_accounts(const Directory& folder, AccountsMark own);
 
-// Another history of the database with that `origin`, all of whose commits were made after this one
-// was last served with the archive. What cannot be read shows none.
-[[nodiscard]] std::optional<std::uint64_t> later_history(const Directory& archive,
-                                                         std::uint64_t history,
-                                                         const std::string& origin,
-                                                         std::span<const Epoch> epochs);
+// Both commits and changes, but this throws DiskError unless it could read how far they go.
+void require_known_end(const Directory& folder, std::uint64_t history,
+                       std::span<const Epoch> epochs, AccountsMark accounts);
+
+// Whether `history` has that `origin`, and by the clocks made all its commits after `earlier`, the
+// database's, was last served with the archive. Throws Error.
+[[nodiscard]] bool began_after(const Directory& archive, std::uint64_t history,
+                               std::uint64_t earlier, const std::string& origin,
+                               std::span<const Epoch> epochs);
 
 }  // namespace strake

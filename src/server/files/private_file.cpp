@@ -131,6 +131,17 @@ bool PrivateFile::locked_elsewhere() const {
   return whole.l_type != F_UNLCK;
 }
 
+void PrivateFile::share_lock() const {
+  struct flock whole{.l_type = F_RDLCK};
+  require(fcntl(descriptor_.get(), F_OFD_SETLKW, &whole) == 0 || errno == ENOLCK, "lock");
+}
+
+bool PrivateFile::shared_elsewhere() const {
+  struct flock whole{.l_type = F_WRLCK};
+  require(fcntl(descriptor_.get(), F_OFD_GETLK, &whole) == 0, "test the lock of");
+  return whole.l_type == F_RDLCK;
+}
+
 bool PrivateFile::is_at(const Directory& folder) const {
   struct stat mine{};
   require(fstat(descriptor_.get(), &mine) == 0, "examine");

@@ -45,6 +45,9 @@ class PrivateFile {
   void lock() const;
   [[nodiscard]] bool try_lock() const;
   [[nodiscard]] bool locked_elsewhere() const;
+  // Likewise for a lock that any number may hold at once.
+  void share_lock() const;
+  [[nodiscard]] bool shared_elsewhere() const;
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   // Whether its name in `folder` leads to this very file.

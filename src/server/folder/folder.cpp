@@ -35,6 +35,8 @@ constexpr const char* behind_file = "behind";
 // On a disk with no room for that file, the address file says so here, past any address.
 constexpr std::uint64_t behind_offset = 512;
 constexpr std::string_view behind_note = "behind\n";
+// The path of this history's folder in the archive.
+constexpr const char* superseded_file = "superseded";
 
 // Nothing if it holds no database.
 std::optional<Directory> find_database(const fs::path& path) {
@@ -265,10 +267,36 @@ void Folder::mark_behind(std::string_view reason) const {
 
 bool Folder::noted_behind() const {
   return directory_.contains(address_file) &&
-         read_needed_file(directory_, address_file).size() > behind_offset;
+         read_needed_file(directory_, address_file).find(behind_note, behind_offset) ==
+             behind_offset;
+}
+
+void Folder::mark_superseded(const fs::path& folder) const {
+  replace_file(directory_, superseded_file, folder.string());
+}
+
+std::string Folder::advice_if_superseded() const {
+  return fmt::format(
+      "{0} is an old disk. Serve the later history's folder, or restore a backup of it. To give "
+      "that history up and keep this one, stop its server and run `strake adopt {0} --current`",
+      path().string());
+}
+
+// If the archive is out of reach, the first start that reaches it is refused again.
+void Folder::take_back_archive() const {
+  const fs::path folder = read_needed_file(directory_, superseded_file);
+  const std::uint64_t history = std::strtoull(folder.filename().c_str(), nullptr, 16);
+  if (folder.filename() != history_folder_name(history)) return;
+  if (const auto archive = Directory::find(folder.parent_path())) {
+    take_archive_back(*archive, pedigree_of(directory_, history, accounts()));
+  }
 }
 
 void Folder::require_current() const {
+  if (directory_.contains(superseded_file)) {
+    throw Halted("the archive has shown that the database went on as another history, so " +
+                 advice_if_superseded());
+  }
   if (!directory_.contains(behind_file) && !noted_behind()) return;
   throw Halted(
       fmt::format("a client or the archive has shown that {0} is an old disk. Serve the current "
@@ -294,7 +322,13 @@ void Folder::adopt(bool new_history) const {
     ArchiveState::blank(*history).write(directory_);
   }
   // The folder that it names is the old history's.
-  if (new_history && has_archive(directory_)) link_archive(directory_, "");
+  if (new_history && has_archive(directory_)) {
+    link_unreached_archive(directory_, read_link(directory_).archive);
+  } else if (has_archive(directory_) && (directory_.contains(behind_file) || noted_behind())) {
+    link_unreached_archive(directory_, "");  // It counts only if a start names it again.
+  }
+  if (!new_history && directory_.contains(superseded_file)) take_back_archive();
+  if (directory_.remove(superseded_file)) directory_.force();
   if (noted_behind()) {
     const PrivateFile file(directory_, address_file, O_WRONLY);
     file.truncate(behind_offset);

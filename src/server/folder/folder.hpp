@@ -72,8 +72,12 @@ class Folder {
   // Records that the folder lacks acknowledged commits. From then on require_current() throws
   // Halted, so that a restart does not serve it to clients that cannot know better.
   void mark_behind(std::string_view reason) const;
+  // Likewise, if another history has taken over the archive in which this one has `folder`.
+  void mark_superseded(const std::filesystem::path& folder) const;
+  [[nodiscard]] std::string advice_if_superseded() const;
   void require_current() const;
-  // Lets a copy, or a folder that was marked behind, be served. Throws FolderInUse or CopiedFolder.
+  // Lets a copy, or a folder that was marked, be served. One that keeps its history takes back the
+  // archive in which it was superseded. Throws FolderInUse or CopiedFolder.
   void adopt(bool new_history) const;
 
  private:
@@ -83,6 +87,7 @@ class Folder {
   [[nodiscard]] Keys keys_of(const Accounts& accounts) const;
   void note_inheritance() const;
   [[nodiscard]] bool noted_behind() const;
+  void take_back_archive() const;
 
   Directory directory_;
   Keys keys_;

@@ -27,7 +27,9 @@ AccountService::AccountService(const Folder& folder, const Store& store, Account
       active_accounts_(std::move(accounts)),
       imported_(store.accounts().has_value()),
       thread_(net::start_thread("strake-accounts",
-                                [this, &alarm] { alarm.guard([this] { run(); }); })) {}
+                                [this, &alarm] { alarm.guard([this] { run(); }); })) {
+  check_link();
+}
 
 AccountService::~AccountService() {
   const MutexLock lock(mutex_);
@@ -49,6 +51,7 @@ void AccountService::run() {
       } else if (!stopping_) {
         import_accounts();
         check_keys();
+        check_link();
       }
     }
   } catch (const Stopped&) {  // NOLINT(bugprone-empty-catch): the command asks whoever is next.
@@ -119,6 +122,13 @@ void AccountService::check_keys() {
         (folder_.path() / accounts_file).string()));
   } catch (const Error& error) {
     server_health_.on_keys(fmt::format("keeping the keys as they were: {}", error.what()));
+  }
+}
+
+void AccountService::check_link() {
+  try {
+    server_health_.on_link(lack_of_archive(server_health_.archive(), folder_));
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): check_keys() reports that disk.
   }
 }
 

@@ -14,7 +14,7 @@ namespace strake::server {
 
 // Carries out the requests of `strake user` in turn, on a thread of its own: it has the core log
 // each change, and waits until that is durable. In between it watches the file of keys for damage,
-// which would stop the next start.
+// which would stop the next start, and the link to the archive.
 class AccountService {
  public:
   using Reply = std::function<void(CommandReply)>;
@@ -44,6 +44,7 @@ class AccountService {
   bool import_accounts();
   [[nodiscard]] bool log(const AccountRecord& record);
   void check_keys();
+  void check_link();
 
   const Folder& folder_;
   ServiceHost& host_;

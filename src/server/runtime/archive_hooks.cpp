@@ -18,6 +18,27 @@ bool may_have_archive(const Folder& folder) {
 
 }  // namespace
 
+void note_archive(const Folder& folder, const std::filesystem::path& archive,
+                  std::uint64_t history) {
+  try {
+    expect_archive(folder.directory(),
+                   std::filesystem::absolute(archive) / history_folder_name(history));
+  } catch (const DiskError& error) {
+    spdlog::warn("commands that change accounts are not told of the archive: {}", error.what());
+  }
+}
+
+std::optional<std::string> lack_of_archive(ArchiveGate& gate, const Folder& folder) {
+  const Directory& database = folder.directory();
+  if (gate.is_open() || !has_archive(database)) return std::nullopt;
+  // With neither, the link says only that an earlier release may have had one.
+  if (!ArchiveState::is_in(database) && read_link(database).archive.empty()) return std::nullopt;
+  return fmt::format(
+      "the server is running without its archive, so new commits are only on the database's disk. "
+      "Start it with `archive` set or, to stop archiving, remove {}",
+      link_path(database).string());
+}
+
 StoreOptions with_log_kept_for_archive(const Folder& folder, StoreOptions options) {
   if (may_have_archive(folder)) options.kept_log_bytes = std::numeric_limits<std::uint64_t>::max();
   return options;

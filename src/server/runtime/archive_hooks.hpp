@@ -5,11 +5,17 @@
 #include "runtime/archive_gate.hpp"
 #include "store/store.hpp"
 
-// Takes changes of the accounts to the archive.
+// Keeps a database to its archive, and takes changes of the accounts there.
 namespace strake::server {
 
 // Is told why the archive lacks a change.
 using OnUnarchived = std::function<void(const std::string& why)>;
+
+// For a server that is given an archive: tells commands and later starts of it.
+void note_archive(const Folder& folder, const std::filesystem::path& archive,
+                  std::uint64_t history);
+// The problem of a server that was not given the archive which its folder has.
+[[nodiscard]] std::optional<std::string> lack_of_archive(ArchiveGate& gate, const Folder& folder);
 
 // For a command that opens the store, so that it lets no log go that the archive lacks.
 [[nodiscard]] StoreOptions with_log_kept_for_archive(const Folder& folder, StoreOptions options);

@@ -7,8 +7,8 @@
 
 #include "archive/link.hpp"
 #include "base/priority.hpp"
-#include "folder/errors.hpp"
 #include "net/threads.hpp"
+#include "runtime/archive_watch.hpp"
 #include "store/replica/replica.hpp"
 
 namespace strake::server {
@@ -38,6 +38,7 @@ Archiver::Archiver(Setup setup, RevocableRef<Store> store, ArchiveGate& gate, Al
               .read_before = [this](const auto& entry,
                                     const auto& each) { store_->tail().read_before(entry, each); },
               .replicated = setup_.reign.has_value()},
+      pedigree_(pedigree_of(setup_.database, source_.history, store_->accounts())),
       newest_accounts_(mark_of(store_->accounts())) {}
 
 void Archiver::open_gate() {
@@ -110,13 +111,7 @@ bool Archiver::try_to_catch_up(bool last) {
 }
 
 void Archiver::halt(const ForeignArchive& proof) {
-  alarm_.guard([&] {
-    throw Halted(fmt::format(
-        "{0}, so {1} is an old disk. Serve the current one, or restore into a new folder with "
-        "`strake restore BACKUP DIR --archive {2}`. To give that up instead, run "
-        "`strake adopt {1} --new-history`",
-        proof.what(), setup_.database.path().string(), setup_.archive.string()));
-  });
+  alarm_.guard([&] { refuse_old_disk(setup_.database.path(), setup_.archive, proof); });
   writer_.reset();
   gate_.close();
   gate_.on_failure(proof.what());  // Last, since it lets a start go on to look at the alarm.
@@ -127,7 +122,7 @@ void Archiver::note_backup(CommitNumber commit) {
   if (!try_to_load_state()) return;
   const bool first = std::exchange(state_->lacks_backup, false);  // It may precede the first file.
   state_->needed_from = first ? commit : std::max(state_->needed_from.value_or(0), commit);
-  state_->later_history.reset();
+  shows_no_backup_ = false;
   if (found_empty_) state_->place.reset();
   std::ignore = try_to_save();  // The next survey tries again, and reports.
   survey_due_ = {};
@@ -147,7 +142,6 @@ void Archiver::load_state() {
   // A server of 0.1 may have given this folder files, up to any commit.
   state_->place = ArchiveState::place_of(setup_.archive);
   state_->newest_file = recovered;
-  state_->lacks_backup = false;  // Nor did it record its backups.
   std::ignore = try_to_save();
 }
 
@@ -170,31 +164,53 @@ void Archiver::open() {
                  std::exchange(starting_, false) ? passed_files_wait : Duration());
   }
   if (!loaded) load_state();
-  if (found && !survey_) look_for_a_later_history();
+  if (found && !survey_) make_up_for_earlier_releases(*found);
   noted_file_.reset();
   source_.newest_file = state_->newest_file;
-  found_empty_ = state_->place == ArchiveState::place_of(setup_.archive) &&
-                 (!found || archived_files(*found).empty());
-  if (found_empty_) {
-    throw Error(fmt::format(
-        "{} no longer has its files: is its disk mounted? Put them back, or take a new backup to "
-        "begin it afresh",
-        setup_.archive.string()));
-  }
+  require_its_files(found);
   // Not the folders above, whose absence may mean that a disk is not mounted.
   if (fs::create_directory(setup_.archive)) Directory(setup_.archive / "..").force();
-  const Directory folder = Directory(setup_.archive).make_child(name);
+  const Directory archive(setup_.archive);
+  if (auto attendance = take_archive_over(archive, pedigree_)) attendance_ = std::move(attendance);
+  const Directory folder = archive.make_child(name);
   writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
                   /*for_backup=*/gate_.announced() > afresh_for_);
   survey_.emplace(folder, source_.history);
-  if (const auto files = archived_files(folder); !state_->needed_from && !files.empty()) {
+  if (!state_->needed_from) need_all_of(folder);
+  survey_due_ = {};
+}
+
+// For a database that knows of no backup.
+void Archiver::need_all_of(const Directory& folder) {
+  const bool is_fresh = std::exchange(state_->lacks_backup, true) && !state_->newest_file;
+  if (const auto files = archived_files(folder); !files.empty()) {
     state_->needed_from =
         start_of(files.front(), header_of(folder, source_.history, files.front()));
-  } else if (!state_->needed_from && state_->place) {
+  } else if (state_->place && !is_fresh) {
     state_->needed_from = 0;  // Its files are elsewhere, and nothing says where they began.
     std::ignore = try_to_save();
   }
-  survey_due_ = {};
+}
+
+// What they did not record shows only until this run writes to the archive.
+void Archiver::make_up_for_earlier_releases(const Directory& folder) {
+  require_no_unrecorded_successor(Directory(setup_.archive), pedigree_, source_.epochs,
+                                  state_->later_history);
+  state_->later_history.reset();
+  const auto from = state_->needed_from;
+  shows_no_backup_ = from && shows_no_backup(folder, source_.history, *from);
+}
+
+// A backup may be a scheduled one, so it does not show that the disk is mounted. The folder does.
+void Archiver::require_its_files(const std::optional<Directory>& folder) {
+  found_empty_ = false;
+  if (state_->place != ArchiveState::place_of(setup_.archive)) return;
+  require_mounted(setup_.archive, source_.history, state_->has_had_files());
+  found_empty_ = state_->has_had_files() && (!folder || archived_files(*folder).empty());
+  if (!found_empty_) return;
+  throw Error(fmt::format(
+      "{} no longer has its files. Put them back, or take a new backup to begin it afresh",
+      setup_.archive.string()));
 }
 
 // A predecessor that is healthy leaves in a moment, which saves copying its files.
@@ -206,17 +222,6 @@ Directory Archiver::take_over(const Directory& folder) {
   }
   if (!fence_) fence_.emplace(*setup_.reign);
   return fence_->claim(folder, /*for_backup=*/gate_.announced() > afresh_for_);
-}
-
-// It must be recorded before this run writes to the archive, which then no longer shows it.
-void Archiver::look_for_a_later_history() {
-  const auto accounts = store_->accounts();
-  if (!accounts) return;
-  const auto later = later_history(Directory(setup_.archive), source_.history,
-                                   accounts->server.origin, source_.epochs);
-  if (!later) return;
-  state_->later_history = later;
-  std::ignore = try_to_save();
 }
 
 LogExcerpt Archiver::read_log() {
@@ -278,18 +283,10 @@ void Archiver::survey() {
   } catch (const Error& error) {
     problem = fmt::format("the archive may have a gap, as {}; take a new backup", error.what());
   }
-  if (!problem && state_->lacks_backup) {
+  if (!problem && (state_->lacks_backup || shows_no_backup_)) {
     problem =
         "the archive has no backup to carry forward, so it cannot restore this history; take a new "
         "backup";
-  }
-  if (state_->later_history) {
-    problem = fmt::format(
-        "the database went on as history {} after this folder was last served, so this may be an "
-        "old "
-        "disk. Serve that history's folder, or restore a backup of it. To keep this one, take a "
-        "new backup{}",
-        history_folder_name(*state_->later_history), problem ? ". Also, " + *problem : "");
   }
   gate_.on_survey(std::move(problem));
   survey_due_ = gate_.now() + survey_interval;  // From its end, however long it took.

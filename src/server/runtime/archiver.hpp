@@ -47,7 +47,9 @@ class Archiver {
   [[nodiscard]] bool try_to_load_state();
   void open();
   [[nodiscard]] Directory take_over(const Directory& folder);
-  void look_for_a_later_history();
+  void make_up_for_earlier_releases(const Directory& folder);
+  void need_all_of(const Directory& folder);
+  void require_its_files(const std::optional<Directory>& folder);
   [[nodiscard]] LogExcerpt read_log();
   void await_log();
   void write(const LogExcerpt& excerpt);
@@ -60,15 +62,18 @@ class Archiver {
   Alarm& alarm_;
 
   ArchiveSource source_;
+  const Pedigree pedigree_;
   AccountsMark newest_accounts_;  // The last that were recovered, or read from the log since.
   const std::uint64_t recovered_revision_ = newest_accounts_.revision;
   std::optional<ArchiveState> state_;
   std::optional<ArchiveState> saved_;
   bool starting_ = true;
   bool linked_ = false;
+  bool shows_no_backup_ = false;
   bool found_empty_ = false;  // Where it had files.
 
   std::optional<ArchiveFence> fence_;
+  std::optional<PrivateFile> attendance_;  // Since it took the archive over.
   std::optional<ArchiveWriter> writer_;
   std::optional<ArchiveSurvey> survey_;
   PassedFileWatch passed_{setup_.slow_work};

@@ -12,6 +12,9 @@
 #include "folder/member_file.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
+#include "runtime/archive_hooks.hpp"
+#include "runtime/archive_wait.hpp"
+#include "runtime/archive_watch.hpp"
 #include "runtime/archiver.hpp"
 #include "runtime/cluster/serve_member.hpp"
 #include "runtime/listener.hpp"
@@ -140,10 +143,10 @@ void serve(const ServeOptions& options) {
     throw FolderInUse(fmt::format("another server is using {}, at {}; stop it first",
                                   options.folder.string(), address->to_string()));
   }
+  folder.require_current();
   if (MemberFile::is_in(folder.directory())) {
     return serve_member(options, folder, std::move(turn), file_limit);
   }
-  folder.require_current();
   PosixDisk real_disk(folder.directory());
   WatchedDisk disk(real_disk);
   folder.directory().force_path();  // It may just have been renamed.
@@ -160,13 +163,10 @@ void serve(const ServeOptions& options) {
   Store store(disk, fitted(options.store), net::random_number());
   Accounts accounts = import_accounts(folder, store);
   folder.require_keys_of(accounts);
-  try {
-    if (options.archive) {
-      expect_archive(folder.directory(), std::filesystem::absolute(*options.archive) /
-                                             history_folder_name(store.history()));
-    }
-  } catch (const DiskError& error) {
-    spdlog::warn("commands that change accounts are not told of the archive: {}", error.what());
+  // Even a folder that knows of no archive may be a snapshot from before it had this one.
+  if (options.archive && !has_archive(folder.directory()) &&
+      !ArchiveState::is_in(folder.directory())) {
+    note_archive(folder, *options.archive, store.history());
   }
   try {
     folder.add_checksum();
@@ -178,11 +178,19 @@ void serve(const ServeOptions& options) {
     context.stop();
   };
   Alarm alarm(stop);
+  bool wanted = true;
+  alarm.guard([&] { wanted = await_archives_end(options, folder, store); });
+  if (!wanted) return store.close();
   {
     ServerHealth server_health(folder, disk);
+    std::optional<ArchiveWatch> watch;
     std::optional<ArchiverThread> archiver;
-    if (options.archive)
+    if (options.archive && !alarm.sounded()) {
+      note_archive(folder, *options.archive, store.history());
+      watch.emplace(*options.archive, folder,
+                    pedigree_of(folder.directory(), store.history(), accounts), alarm);
       archiver.emplace(*options.archive, folder, store, server_health.archive(), alarm);
+    }
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();
     Engine engine(folder, store, options.store, workers_within(file_limit), server_health, alarm);
@@ -194,10 +202,11 @@ void serve(const ServeOptions& options) {
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
     std::optional<StopSignals> signals(stop);
     const std::size_t capacity = connections_within(file_limit);
-    const protocol::Members none{.generation = generation_of(folder.directory())};
-    Routing routing({.host = &engine.host(),
-                     .account_service = &account_service,
-                     .members = none.generation != 0 ? std::optional(none) : std::nullopt});
+    Routing::State route{.host = &engine.host(), .account_service = &account_service};
+    if (const std::uint64_t generation = generation_of(folder.directory()); generation != 0) {
+      route.members = protocol::Members{.generation = generation};
+    }
+    Routing routing(std::move(route));
     Listener listener(context, std::move(acceptor), folder, capacity, routing);
     spdlog::info("ready on {} at commit {}, with room for {} connections",
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),

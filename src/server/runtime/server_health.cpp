@@ -21,12 +21,12 @@ void ServerHealth::on_flush(Duration took) {
   report_.flushes.add(took);
 }
 
-void ServerHealth::on_keys(const std::optional<std::string>& failure) {
+void ServerHealth::set_problem(Topic topic, const std::optional<std::string>& problem) {
   const MutexLock lock(mutex_);
-  if (failure) {
-    complain(Topic::keys, *failure);
+  if (problem) {
+    complain(topic, *problem);
   } else {
-    problems_.erase(Topic::keys);
+    problems_.erase(topic);
   }
 }
 

@@ -30,7 +30,9 @@ class ServerHealth final : public core::HostServices {
 
   [[nodiscard]] ArchiveGate& archive() { return archive_; }
   // What is wrong with the folder's files of keys or accounts, if anything.
-  void on_keys(const std::optional<std::string>& failure);
+  void on_keys(const std::optional<std::string>& failure) { set_problem(Topic::keys, failure); }
+  // Likewise if the folder has an archive, and the server has none.
+  void on_link(const std::optional<std::string>& lack) { set_problem(Topic::link, lack); }
   void before_backup() override { archive_.before_backup(); }
   void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }
   void on_damage(const std::string& message) override;
@@ -46,7 +48,8 @@ class ServerHealth final : public core::HostServices {
   }
 
  private:
-  enum class Topic : std::uint8_t { damage, reading, keys };
+  enum class Topic : std::uint8_t { damage, reading, keys, link };
+  void set_problem(Topic topic, const std::optional<std::string>& problem);
   void complain(Topic topic, std::string problem) STRAKE_REQUIRES(mutex_);
   void forget_failed_reads() STRAKE_REQUIRES(mutex_);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "archive/succession.hpp"
 #include "backup/dating.hpp"
 
 namespace strake::backup {
@@ -84,7 +85,8 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
       if (history == backup.inventory.history) continue;
       doubting([&] {
         const auto other = ArchiveReader::open(archive, history);
-        if (auto span = other ? look_at(*other) : std::nullopt) spans.push_back(*std::move(span));
+        auto span = other ? look_at(*other) : std::nullopt;
+        if (span && !was_given_up(Directory(archive), history)) spans.push_back(*std::move(span));
       });
     }
   });

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "archive/link.hpp"
+#include "archive/state.hpp"
 #include "folder/folder.hpp"
 #include "folder/generation.hpp"
 #include "net/crypto.hpp"
@@ -100,10 +101,14 @@ void NewDatabase::stop() {
   threads_.clear();
 }
 
-void NewDatabase::expect_archive() {
+void NewDatabase::expect_archive(const std::filesystem::path& archive) {
   const std::string link = link_path(folder_.directory()).filename();
-  folder_.expect({link, draft_of(link)});
-  link_archive(folder_.directory(), "");
+  folder_.expect(
+      {link, draft_of(link), ArchiveState::file_name, draft_of(ArchiveState::file_name)});
+  link_unreached_archive(folder_.directory(), std::filesystem::absolute(archive));
+  ArchiveState state = ArchiveState::blank(store_.history());
+  state.place = ArchiveState::place_of(archive);
+  state.write(folder_.directory());
 }
 
 void NewDatabase::finish(const Credentials& credentials) {

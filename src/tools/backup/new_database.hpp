@@ -33,8 +33,9 @@ class NewDatabase final : private LogDriver::Host {
   // Once that core has gone.
   void take_back() { last_commit_ = flush().state.commit(); }
 
-  // Commands that change accounts then warn, until a server has reached an archive.
-  void expect_archive();
+  // Commands that change accounts then warn, until a server has reached an archive. No server takes
+  // an empty folder at that path for a new one.
+  void expect_archive(const std::filesystem::path& archive);
   void finish(const Credentials& credentials);
 
  private:

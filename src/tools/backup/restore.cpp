@@ -94,7 +94,7 @@ class Restorer {
     const LaterChanges later(archive, own, backup_, replay_, std::move(doubts_));
     accounts_ = later.accounts();
     reached_.warnings = later.warnings();
-    database_.expect_archive();
+    database_.expect_archive(archive);
   }
 
   Restored finish() {

@@ -48,7 +48,9 @@ std::string verify_database(const fs::path& path, const OnProgress& progress) {
   }
   folder.check_files();
   PosixDisk disk(folder.directory(), PosixDisk::Access::read);
-  return fmt::format("ok: a database at commit {}\n", Store::verify(disk, progress, threads));
+  const CommitNumber last = Store::verify(disk, progress, threads);
+  folder.require_current();
+  return fmt::format("ok: a database at commit {}\n", last);
 }
 
 }  // namespace

@@ -1,0 +1,201 @@
+#include "runtime/archive_wait.hpp"
+
+#include <future>
+
+#include <spdlog/spdlog.h>
+
+#include "archive/link.hpp"
+#include "archive/state.hpp"
+#include "base/mutex.hpp"
+#include "core/status.hpp"
+#include "folder/errors.hpp"
+#include "net/threads.hpp"
+#include "runtime/archive_watch.hpp"
+#include "runtime/monitor/monitor.hpp"
+#include "runtime/stop_signals.hpp"
+#include "store/ownership.hpp"
+
+namespace strake::server {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration usual_reading = 1s;
+constexpr Duration link_interval = 100ms;
+
+// Judges a database by its archive. It owns all that it uses, since a disk may hold it for ever.
+class ArchiveInquiry {
+ public:
+  ArchiveInquiry(const std::optional<fs::path>& named, const Folder& folder, const Store& store)
+      : named_(named ? std::optional(fs::absolute(*named)) : std::nullopt),
+        folder_(folder),
+        link_(read_link(folder.directory())),
+        state_(ArchiveState::blank(store.history())),
+        pedigree_(pedigree_of(folder.directory(), store.history(), store.accounts())),
+        epochs_(store.epochs()),
+        accounts_(mark_of(store.accounts())) {
+    try {
+      state_ = ArchiveState::read(folder.directory(), store.history());
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the archiver reports it.
+    }
+  }
+
+  [[nodiscard]] std::string silence() const {
+    const bool both = named_ && !link_.archive.empty() && !is_same(*named_, link_.archive);
+    return fmt::format("{}{} has not answered", named_.value_or(link_.archive).string(),
+                       both ? " or " + link_.archive.string() : "");
+  }
+
+  // Returns why it cannot judge yet.
+  [[nodiscard]] std::optional<std::string> attempt() const {
+    try {
+      const bool found = named_ && judge_by(*named_, is_known(*named_));
+      if (link_.archive.empty() || (named_ && is_same(*named_, link_.archive))) return std::nullopt;
+      if (named_ && leads_to_same(*named_, link_.archive)) {
+        judge_by(link_.archive, is_known(link_.archive));
+      } else {
+        // One that was moved has all that it had. A copy's path may be of another machine.
+        judge_by(link_.archive, link_.reached && link_.is_own && !found);
+      }
+      return std::nullopt;
+    } catch (const Halted&) {
+      throw;
+    } catch (const CopiedFolder&) {
+      throw;
+    } catch (const Error& error) {
+      return error.what();
+    }
+  }
+
+ private:
+  static bool is_same(const fs::path& one, const fs::path& other) {
+    return ArchiveState::place_of(one) == ArchiveState::place_of(other);
+  }
+
+  static bool leads_to_same(const fs::path& one, const fs::path& other) {
+    try {
+      return is_same(fs::weakly_canonical(one), fs::weakly_canonical(other));
+    } catch (const fs::filesystem_error&) {
+      return false;
+    }
+  }
+
+  // Whether it is known to have files.
+  [[nodiscard]] bool is_known(const fs::path& archive) const {
+    return state_.place == ArchiveState::place_of(archive) ||
+           (link_.reached && is_same(archive, link_.archive));
+  }
+
+  // Says whether the history has a folder there.
+  bool judge_by(const fs::path& path, bool needed) const {  // NOLINT(modernize-use-nodiscard)
+    std::optional<Directory> own;
+    try {
+      if (needed) require_mounted(path, state_.history, state_.newest_file || link_.reached);
+      const Directory archive(path);
+      own = archive.find_child(history_folder_name(state_.history));
+      require_no_unrecorded_successor(archive, pedigree_, epochs_, state_.later_history);
+      if (own || path == named_) require_live(archive, pedigree_);
+      if (own) require_known_end(*own, state_.history, epochs_, accounts_);
+    } catch (const ForeignArchive& proof) {
+      refuse_old_disk(folder_.path(), path, proof);
+    } catch (const Superseded& proof) {
+      refuse_superseded(folder_, proof);
+    } catch (const DiskError&) {
+      if (needed || (own && path == named_)) throw;
+    }
+    return own.has_value();
+  }
+
+  std::optional<fs::path> named_;
+  Folder folder_;
+  ArchiveLink link_;
+  ArchiveState state_;
+  Pedigree pedigree_;
+  std::vector<Epoch> epochs_;
+  AccountsMark accounts_;
+};
+
+// What a server does in place of serving.
+class Vigil {
+ public:
+  Vigil(const net::Address& metrics, const Folder& folder, const std::string& why)
+      : link_(link_path(folder.directory())) {
+    tell(why);
+    monitor_.emplace(metrics, [this] {
+      const MutexLock lock(mutex_);
+      return core::Report().to_json({}, report_);
+    });
+  }
+
+  [[nodiscard]] bool is_stopped() const { return stopped_; }
+
+  void tell(const std::string& why) {
+    const std::vector problems{fmt::format(
+        "nobody is served until the archive has been read, since this disk may be older: {}. To "
+        "serve without that check, remove {}",
+        why, link_.string())};
+    const MutexLock lock(mutex_);
+    if (std::exchange(report_.problems, problems) != problems) spdlog::error("{}", problems[0]);
+  }
+
+ private:
+  const fs::path link_;
+  Mutex mutex_;
+  core::HostReport report_ STRAKE_GUARDED_BY(mutex_);
+  std::atomic<bool> stopped_ = false;
+  StopSignals signals_{[this] { stopped_ = true; }};
+  std::optional<Monitor> monitor_;
+};
+
+// It is left behind if it hangs.
+class InquiryThread {
+ public:
+  explicit InquiryThread(const ArchiveInquiry& inquiry) {
+    const auto task = std::make_shared<std::packaged_task<std::optional<std::string>()>>(
+        std::bind_front(&ArchiveInquiry::attempt, inquiry));
+    obstacle_ = task->get_future();
+    thread_ = net::start_thread("strake-inquiry", [task] { (*task)(); });
+  }
+  InquiryThread(const InquiryThread&) = delete;
+  InquiryThread& operator=(const InquiryThread&) = delete;
+  ~InquiryThread() {
+    if (thread_.joinable()) thread_.detach();
+  }
+
+  [[nodiscard]] bool ends_within(Duration patience) const {
+    return obstacle_.wait_for(patience) == std::future_status::ready;
+  }
+  [[nodiscard]] std::optional<std::string> obstacle() {
+    thread_.join();
+    return obstacle_.get();
+  }
+
+ private:
+  std::future<std::optional<std::string>> obstacle_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+bool await_archives_end(const ServeOptions& options, const Folder& folder, const Store& store) {
+  const ArchiveInquiry inquiry(options.archive, folder, store);
+  std::optional<InquiryThread> attempt;
+  std::optional<Vigil> vigil;
+  while (has_archive(folder.directory())) {
+    if (!attempt) attempt.emplace(inquiry);
+    std::optional<std::string> obstacle = inquiry.silence();
+    if (attempt->ends_within(usual_reading)) {
+      obstacle = attempt->obstacle();
+      attempt.reset();
+    }
+    if (vigil && vigil->is_stopped()) break;
+    if (!obstacle) return true;
+    if (!vigil) vigil.emplace(options.metrics, folder, *obstacle);
+    vigil->tell(*obstacle);
+    std::this_thread::sleep_for(link_interval);
+  }
+  return !vigil || !vigil->is_stopped();
+}
+
+}  // namespace strake::server
