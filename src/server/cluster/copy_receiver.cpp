@@ -23,7 +23,8 @@ void CopyReceiver::heartbeat(Time now) {
 
 void CopyReceiver::on_copy(const Name& from, Copy copy, Time now) {
   if (from != from_ || copy.request != request_ || stage_ > Stage::writing) return;
-  heard_ = now;
+  // A sender whose disk hangs still has a heartbeat.
+  if (copy.piece || !parts_.peers[from].report.disk_is_out()) heard_ = now;
   if (received_ == 0) sending_ = copy.sending;
   if (copy.sending == 0 || copy.sending != sending_) {
     stage_ = Stage::failed;

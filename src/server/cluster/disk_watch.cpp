@@ -12,16 +12,14 @@ constexpr int slow_ratio = 10;
 constexpr Duration memory_of_forces = 5s;
 constexpr Duration probe_interval = 200ms;
 
-// Reads a block of the pages, and gives the free space. An error shows that the disk answers.
-std::uint64_t touch(Disk& disk) {
+// Reads a block of the pages, and gives the free space, or nothing if the whole disk fails.
+std::optional<std::uint64_t> touch(Disk& disk, Store& store) {
   using namespace storage;
   try {
-    Blocks memory;
-    if (const auto file = disk.open(PageFile::name))
-      std::ignore = memory.read(*file, 0, block_size);
+    if (!store.replica().pages().disk_works()) return std::nullopt;
     return std::min(disk.free_bytes(PageFile::folder), disk.free_bytes(Segments::folder));
   } catch (const DiskError&) {
-    return 0;
+    return std::nullopt;
   }
 }
 
@@ -29,7 +27,7 @@ std::uint64_t touch(Disk& disk) {
 
 void DiskWatch::on_opened() { force_wanted_ = cleaning_wanted_ = never; }
 
-void DiskWatch::heartbeat(const Store& store, Time now) {
+void DiskWatch::heartbeat(Store& store, Time now) {
   if (was_paused(now)) {
     for (Time* wanted : {&force_wanted_, &read_wanted_, &cleaning_wanted_}) {
       if (*wanted != never) *wanted = now;
@@ -41,15 +39,16 @@ void DiskWatch::heartbeat(const Store& store, Time now) {
   const bool stuck = seen_.backlog_bytes >= std::max(seen_.backlog_limit, before.backlog_bytes) &&
                      seen_.page_bytes_written == before.page_bytes_written && !full_;
   cleaning_wanted_ = stuck ? std::min(cleaning_wanted_, now) : never;
-  if (read_wanted_ == never && now >= next_probe_) probe(now);
+  if (read_wanted_ == never && now >= next_probe_) probe(store, now);
 }
 
-void DiskWatch::probe(Time now) {
+void DiskWatch::probe(Store& store, Time now) {
   read_wanted_ = now;
   parts_.jobs.run(
-      owner_, [&disk = disk_] { return touch(disk); },
-      [this](std::uint64_t free_bytes, Time ended) {
-        free_bytes_ = free_bytes;
+      owner_, [&disk = disk_, &store] { return touch(disk, store); },
+      [this](std::optional<std::uint64_t> free_bytes, Time ended) {
+        free_bytes_ = free_bytes.value_or(0);
+        failed_probes_ = free_bytes ? 0 : failed_probes_ + 1;
         read_wanted_ = never;
         next_probe_ = ended + probe_interval;
       });
@@ -96,6 +95,7 @@ bool DiskWatch::frozen(Time now) const {
 
 Trouble DiskWatch::trouble(Time now) const {
   if (frozen(now)) return Trouble::disk_frozen;
+  if (failed_probes_ > parts_.settings.longest_stall / probe_interval) return Trouble::disk_failed;
   const Duration own = force_time(now);
   const auto far_quicker = [&](const Report& report) {
     return report.force_time > Duration{} && report.force_time <= own / slow_ratio;

@@ -13,7 +13,7 @@ class DiskWatch {
 
   // For a store that has just been opened, and then for one that is open.
   void on_opened();
-  void heartbeat(const Store& store, Time now);
+  void heartbeat(Store& store, Time now);
   // Whether the log has anything to force.
   void note_work(bool waiting, Time now);
   void on_forced(Time now);
@@ -30,7 +30,7 @@ class DiskWatch {
     Duration took;
   };
 
-  void probe(Time now);
+  void probe(Store& store, Time now);
   [[nodiscard]] bool is_a_spell(std::size_t first) const;
   [[nodiscard]] bool was_paused(Time now) const;
   [[nodiscard]] bool frozen(Time now) const;
@@ -46,6 +46,7 @@ class DiskWatch {
   Time cleaning_wanted_ = never;
   Time beat_ = Time::min();  // The last heartbeat.
   Time next_probe_ = Time::min();
+  std::int64_t failed_probes_ = 0;  // In a row.
   StoreStatus seen_;
   bool full_ = false;
   std::uint64_t free_bytes_ = 0;

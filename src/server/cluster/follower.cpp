@@ -7,6 +7,7 @@ namespace strake::cluster {
 namespace {
 
 constexpr Duration acceptance_retry = 1ms;
+constexpr std::uint64_t most_lost_links = 2;
 
 }  // namespace
 
@@ -42,6 +43,7 @@ void Follower::on_append(Append append, Time now) {
     restart();
   } else if (in_stream) {
     whole_ = append.whole;
+    if (!append.groups.empty() || received_ >= append.whole) lost_links_ = 0;
     for (Buffer& group : append.groups) {
       received_ += group.size();
       parts_.pace.on_logged(group.size());
@@ -70,6 +72,15 @@ void Follower::on_out_of_reach() {
   note_durable(durable_);
   if (log_.progress().durable != start_) return restart();
   needs_copy_ = start_.address < durable_.address;
+}
+
+void Follower::on_link_lost(const Name& from, Lane lane) {
+  if (from == primary_) lost_links_ = lane == Lane::bulk ? lost_links_ + 1 : 0;
+}
+
+Trouble Follower::trouble() const {
+  return trouble_ == Trouble::none && lost_links_ > most_lost_links ? Trouble::gets_no_log
+                                                                    : trouble_;
 }
 
 void Follower::on_forced(Time now) {

@@ -15,6 +15,7 @@ class Follower {
       : parts_(parts), replica_(replica), log_(replica.log()), primary_(std::move(primary)) {}
 
   void on_append(Append append, Time now);
+  void on_link_lost(const Name& from, Lane lane);
   // After a force or a mark.
   void on_forced(Time now);
   // Offers the store what it could not take before, if that is due.
@@ -25,7 +26,7 @@ class Follower {
   [[nodiscard]] bool has_whole_log() const { return whole_ && forced() >= *whole_; }
   // Whether it lacks a record that is durable, and that the primary's log no longer has.
   [[nodiscard]] bool needs_copy() const { return needs_copy_; }
-  [[nodiscard]] Trouble trouble() const { return trouble_; }
+  [[nodiscard]] Trouble trouble() const;
 
  private:
   void restart();
@@ -45,6 +46,8 @@ class Follower {
   Time streamed_ = Time::min();
   LogPoint durable_;  // As the primary has said.
   Trouble trouble_ = Trouble::none;
+  // Of the bulk lane alone, since the log last came without a gap.
+  std::uint64_t lost_links_ = 0;
   Time retry_at_ = never;
   std::vector<storage::Space::Demand> refused_;
   Time erases_refused_ = never;  // Since when, without a break.

@@ -16,6 +16,10 @@ bool knows_its_log(const Report* report) {
          report->trouble != Trouble::other_history;
 }
 
+bool does_without(const Report& first, const Report& other) {
+  return first.membership.stage == Stage::alone && other.awaits_first_copy();
+}
+
 // The greatest is the one to found.
 auto claim_to_found(const Report* report) {
   return std::tuple(has_open_store(report->role), report->rank, report->membership.doubt.empty(),
@@ -33,6 +37,14 @@ bool may_found(const std::vector<const Report*>& reports, bool vouched) {
   }
   if (!vouched) return reports.size() == full_cluster && stage == Stage::formed && doubts <= 1;
   return doubts == 0 && (reports.size() == 1 ? stage == Stage::alone : stage >= Stage::first);
+}
+
+bool may_found_once_vouched_for(std::vector<const Report*> reports) {
+  const auto all = reports;
+  std::erase_if(reports, [&](const Report* it) {
+    return std::ranges::any_of(all, [&](const Report* first) { return does_without(*first, *it); });
+  });
+  return may_found(reports, true);
 }
 
 bool could_lead(const std::vector<const Report*>& reports) {
@@ -62,7 +74,8 @@ void Foundings::advance(const Report& self, Time now) {
     if (proposal_->founder == parts_.name()) return withdraw("its founding has failed", now);
   }
   if (wanted) return propose(*wanted, self, now);
-  join_one_that_works(now);
+  // As one of two voters, it would take the quorum with it if it stopped.
+  if (!self.awaits_first_copy()) join_one_that_works(now);
 }
 
 Foundings::Reports Foundings::reports_of(const Names& names, const Report& self) const {
@@ -107,7 +120,9 @@ std::optional<Proposal> Foundings::called_for(const Report& self, Time now) {
   if (cannot_go_on(reports_of(of_all.invited, self), now) && possible(of_all)) return of_all;
   if (!vouched_) return std::nullopt;
 
-  const auto vouched = [](const Report& it) { return it.vouched && it.hears_you; };
+  const auto vouched = [&](const Report& it) {
+    return it.vouched && it.hears_you && knows_its_log(&it) && !does_without(self, it);
+  };
   const Proposal of_some{parts_.name(), with_self(parts_.others(now, vouched)), true};
   return possible(of_some) ? std::optional(of_some) : std::nullopt;
 }

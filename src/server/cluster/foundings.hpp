@@ -12,7 +12,7 @@ namespace strake::cluster {
 // 3. It accepts only a number above its own, and a founder whose log is no worse than its own. The
 //    number is on its disk before it starts a voter, or says so.
 // 4. All three must accept. Fewer suffice if an operator has vouched for each of their processes,
-//    but one only if it has never met another.
+//    but one only if it has never met another, except for joiners that await their first copy.
 // 5. Once all have accepted, each confirms that it is still in this founding.
 // 6. Until the cluster is formed, a founding needs both an operator and the first member.
 class Foundings {
@@ -61,5 +61,6 @@ class Foundings {
 [[nodiscard]] bool could_lead(const std::vector<const Report*>& reports);
 // Whether the disks of these members allow a founding among them.
 [[nodiscard]] bool may_found(const std::vector<const Report*>& reports, bool vouched);
+[[nodiscard]] bool may_found_once_vouched_for(std::vector<const Report*> reports);
 
 }  // namespace strake::cluster

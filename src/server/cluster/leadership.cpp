@@ -214,15 +214,21 @@ bool Leadership::stranded(Time now) const {
   if (parts_.alone()) return false;
   Time heard = expects_answers_from_;
   bool held_up = false;
+  bool followed = false;
+  bool loses_log = false;
   for (const auto& [name, feed] : feeds_) {
     heard = std::max(heard, feed.heard());
     const bool needed = std::ranges::any_of(
         sets(), [&, &who = name](const Names* set) { return contains(*set, who); });
-    held_up |= needed && !feed.keeps_up(true, parts_.settings.longest_stall, now);
+    const bool keeps_up = feed.keeps_up(true, parts_.settings.longest_stall, now);
+    held_up |= needed && !keeps_up;
+    followed |= keeps_up;
+    loses_log |= needed && feed.trouble(true, now) == Trouble::gets_no_log;
   }
   const bool unregistered =
       change_ && change_->swap && now >= change_->swap->began() + parts_.settings.register_patience;
-  return now >= heard + parts_.settings.primary_silence || (held_up && unregistered);
+  return now >= heard + parts_.settings.primary_silence || (held_up && unregistered) ||
+         (loses_log && !followed);
 }
 
 Trouble Leadership::trouble(const Name& name, Time now) const {

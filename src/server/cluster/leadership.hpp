@@ -36,8 +36,8 @@ class Leadership {
   [[nodiscard]] bool changing() const { return change_.has_value(); }
   // As they will be once the register has taken every change.
   [[nodiscard]] const std::vector<Address>& members() const { return wanted_members_; }
-  // Whether another primary might do better: nobody answers this one, or it needs the register and
-  // cannot reach it.
+  // Whether another primary might do better: nobody answers this one or gets its log, or it needs
+  // the register and cannot reach it.
   [[nodiscard]] bool stranded(Time now) const;
   [[nodiscard]] Trouble trouble(const Name& name, Time now) const;
   // Whether that member could take over now.

@@ -32,8 +32,9 @@ void Member::on_message(const Name& from, Message message, Time now) {
       message);
 }
 
-void Member::on_link_lost(const Name& from, Time now) {
-  if (state_->leadership) state_->leadership->on_link_lost(from);
+void Member::on_link_lost(const Name& from, Lane lane, Time now) {
+  if (state_->leadership && lane == Lane::prompt) state_->leadership->on_link_lost(from);
+  if (state_->follower) state_->follower->on_link_lost(from, lane);
   state_->advance(now);
 }
 

@@ -28,8 +28,8 @@ class Member {
 
   // `from` is as the link has authenticated it.
   void on_message(const Name& from, Message message, Time now);
-  // The link from that member was closed or reset. A primary then waits no longer for it.
-  void on_link_lost(const Name& from, Time now);
+  // A link from that member was closed or reset, or has carried no byte for a second.
+  void on_link_lost(const Name& from, Lane lane, Time now);
   // `founding` is the one in which the request was made.
   void on_register(const Founding& founding, const Registered& registered, Time now);
   void on_voter(const Voter& voter, Time now);

@@ -248,6 +248,9 @@ void Member::State::tend_store(Time now) {
   if (parts.has_read_register() && parts.is_saved()) {
     keeper.want_copy(keeper.absent() || (follower && follower->needs_copy()),
                      parts.peers.leader(parts.term, now), now);
+  } else if (keeper.absent() && report(now).awaits_first_copy()) {
+    for (const Name& primary : parts.others(now, &Report::serving))
+      keeper.want_copy(true, primary, now);
   }
   if (keeper.must_make_way() && follower && follower->needs_copy()) {
     follower.reset();
@@ -348,10 +351,10 @@ void Member::State::on_report(const Name& from, const Report& report, Time now) 
       parts.has_read_register() && theirs.version.founding <= parts.founding.number;
   if (theirs.version > own.version && !same_register) set_members(theirs.members, theirs.version);
   if (parts.is_member(from)) {
-    if (own.stage == Stage::alone) own.stage = Stage::first;
+    if (own.stage == Stage::alone && !report.awaits_first_copy()) own.stage = Stage::first;
     if (theirs.stage == Stage::formed) own.stage = Stage::formed;
   }
-  if (parts.is_member(from) && parts.saved.stage != Stage::alone) {
+  if (parts.is_member(from) && (parts.saved.stage != Stage::alone || report.awaits_first_copy())) {
     parts.peers.on_heard(from, now);
     parts.peers.on_report(from, report);
     if (report.revision != 0) std::ignore = heeds(from, report.term, now);

@@ -66,6 +66,15 @@ struct Report {
   std::uint64_t copied_bytes = 0;
 
   [[nodiscard]] bool needs_no_operator() const { return serving && register_works; }
+  [[nodiscard]] bool disk_is_out() const {
+    return trouble == Trouble::disk_frozen || trouble == Trouble::disk_failed;
+  }
+  // A joiner of a cluster that is not formed takes no part in it until then.
+  [[nodiscard]] bool awaits_first_copy() const {
+    return membership.stage == Stage::joined && membership.doubt.empty() &&
+           founding == Founding{} &&
+           (role == Role::recovering || role == Role::empty || role == Role::copying);
+  }
 };
 
 // From the primary: the next groups of its log, or none. One with no stream only renews the lease.

@@ -10,26 +10,32 @@ namespace {
 
 using Heard = std::vector<const Report*>;
 
+constexpr std::string_view vouch_advice =
+    "`strake cluster vouch`, if no running member's disk was put back to an earlier state";
 constexpr std::string_view force_advice =
     "`strake cluster force` on the member with the newest commit, which begins a new history";
 
 // For when only a founding can help.
 std::string founding_obstacle(const Status& status, const Heard& heard) {
   Names absent;
+  Names recovering;
   Names doubts;
   for (const MemberStatus& member : status.members) {
     const Name& name = member.address.name;
     if (member.role == Role::unknown) absent.push_back(name);
+    if (member.role == Role::recovering) recovering.push_back(name);
     if (!member.doubt.empty()) doubts.push_back(fmt::format("{} ({})", name, member.doubt));
   }
-  if (may_found(heard, false)) return "the members to found etcd anew";
+  if (may_found(heard, false)) {
+    Heard ready = heard;
+    std::erase_if(ready, [](const Report* it) { return it->role == Role::recovering; });
+    if (recovering.size() != 1 || !may_found(ready, true)) return "the members to found etcd anew";
+    return fmt::format("{} to recover, or {}", recovering.front(), vouch_advice);
+  }
 
   std::string text =
       absent.empty() ? "" : fmt::format("{} to return, or ", fmt::join(absent, " and "));
-  if (may_found(heard, true)) {
-    return text +
-           "`strake cluster vouch`, if no running member's disk was put back to an earlier state";
-  }
+  if (may_found_once_vouched_for(heard)) return text.append(vouch_advice);
   text += force_advice;
   return doubts.empty() ? text : fmt::format("{}. In doubt: {}", text, fmt::join(doubts, ", "));
 }

@@ -34,6 +34,10 @@ std::string_view describe(Trouble trouble) {
     case Trouble::log_damaged: return "its log is damaged";
     case Trouble::no_voter: return "its etcd has not joined";
     case Trouble::unreachable: return "clients cannot reach it";
+    case Trouble::disk_failed:
+      return "its disk cannot be read. Mend it, or see `strake cluster replace`";
+    case Trouble::gets_no_log:
+      return "heartbeats reach it, but the log does not. Check the network's MTU";
   }
   return "unknown";
 }

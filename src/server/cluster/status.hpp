@@ -36,6 +36,8 @@ enum class Trouble : std::uint8_t {
   log_damaged,
   no_voter,
   unreachable,  // By clients. It stays in sync.
+  disk_failed,
+  gets_no_log,
 };
 
 [[nodiscard]] std::string_view describe(Role role);

@@ -3,6 +3,14 @@
 #include "base/check.hpp"
 
 namespace strake::cluster {
+namespace {
+
+// Begins a doubt for as long as nothing has been given up because of it.
+constexpr std::string_view unopened = "at its last start, ";
+
+bool is_lasting(const std::string& doubt) { return !doubt.empty() && !doubt.starts_with(unopened); }
+
+}  // namespace
 
 void StoreKeeper::advance(Time now) {
   end_copy_if_failed(now);
@@ -16,13 +24,17 @@ void StoreKeeper::advance(Time now) {
     closed_repairer_.reset();
   }
   if (phase_ == Phase::absent && copy_) {
-    copy_->write();
+    std::string& doubt = parts_.membership.doubt;
+    if (copy_->stage() == CopyReceiver::Stage::writing && doubt.starts_with(unopened)) {
+      doubt.erase(0, unopened.size());
+    }
+    if (parts_.is_saved()) copy_->write();
     if (copy_->stage() == CopyReceiver::Stage::complete) phase_ = Phase::to_open;
   }
   if (phase_ == Phase::to_open && parts_.is_saved()) {
     copy_.reset();
     phase_ = Phase::opening;
-    how_.in_doubt = !parts_.saved.doubt.empty();
+    how_.in_doubt = is_lasting(parts_.saved.doubt);
     parts_.host.open_store(how_);
   }
 }
@@ -67,7 +79,8 @@ void StoreKeeper::want_copy(bool wanted, const std::optional<Name>& primary, Tim
   if (sources.empty()) return;
   // A standby has less to do, and keeps its store open if the primary fails.
   const auto cost = [&](const Name& name) {
-    return std::pair(name == failed_source_, name == primary);
+    return std::tuple(parts_.peers[name].report.disk_is_out(), name == failed_source_,
+                      name == primary);
   };
   copy_.emplace(parts_, disk_, std::ranges::min(sources, {}, cost), now);
   // Should this copy fail, a standby is passed over once, and a primary gives way to any standby.
@@ -118,6 +131,7 @@ bool StoreKeeper::on_opened(Store& store) {
   check(phase_ == Phase::opening, "a store is opened when asked for");
   phase_ = Phase::open;
   how_ = {};
+  if (!is_lasting(parts_.membership.doubt)) parts_.membership.doubt.clear();
   failed_source_.clear();
   lacked_room_ = false;
   open_.emplace(parts_, disk_, store);
@@ -131,7 +145,7 @@ void StoreKeeper::on_no_store(const std::exception_ptr& error) {
     std::rethrow_exception(error);
   } catch (const UnfinishedCopy&) {  // NOLINT(bugprone-empty-catch): it gave up nothing of worth.
   } catch (const NotFound&) {
-    if (!newcomer_) doubt("its database is missing");
+    if (!newcomer_) doubt_until_opened("its database is missing");
   } catch (const DoubtfulDisk&) {
     doubt(copied_folder_doubt);
     phase_ = Phase::to_open;
@@ -144,13 +158,17 @@ void StoreKeeper::on_no_store(const std::exception_ptr& error) {
       phase_ = Phase::to_open;
     }
   } catch (const Corrupt& damage) {
-    doubt(damage.what());
+    doubt_until_opened(damage.what());
   }
 }
 
 void StoreKeeper::doubt(std::string_view reason) {
   parts_.membership.doubt = reason.substr(0, most_doubt_bytes);
   parts_.host.note("this disk is in doubt until it has caught up: " + parts_.membership.doubt);
+}
+
+void StoreKeeper::doubt_until_opened(const std::string& reason) {
+  doubt(is_lasting(parts_.membership.doubt) ? reason : std::string(unopened) + reason);
 }
 
 void StoreKeeper::on_closed() {

@@ -38,6 +38,7 @@ struct OpenStore {
 //
 // 1. It is closed, and a copy is written, only while no job is running.
 // 2. Where one server would refuse to start, a doubt is saved before anything on the disk changes.
+//    If nothing has changed, it ends once the store opens as that server's would.
 // 3. Its files are given up only for a copy that a trusted member in sync has checked.
 class StoreKeeper {
  public:
@@ -78,6 +79,7 @@ class StoreKeeper {
   enum class Phase : std::uint8_t { to_open, opening, open, to_close, closing, mending, absent };
 
   void doubt(std::string_view reason);
+  void doubt_until_opened(const std::string& reason);
   void end_copy_if_failed(Time now);
 
   Parts& parts_;

@@ -9,11 +9,27 @@
 namespace strake::storage {
 namespace {
 
+// A member can replace a journal with a bad sector: one that fails again, though its disk works.
+CommitNumber load_checkpoint(Disk& disk, Checkpoints& checkpoints, bool member) {
+  try {
+    return checkpoints.load();
+  } catch (const DiskError&) {
+    if (!member) throw;
+    const Root root = read_root(disk);
+    try {
+      read_journal(disk, root, [](const JournalEntry& /*entry*/) {});
+    } catch (const DiskError& error) {
+      throw Corrupt(error.what());
+    }
+    throw;
+  }
+}
+
 // Changes nothing. It applies as much as fits in `room`.
 Replayed replay(Disk& disk, Root root, const Segments& segments, LogReader& reader,
                 Checkpoints& checkpoints, Contents& contents, std::uint64_t room,
                 std::optional<AsMember> member) {
-  const CommitNumber traced = checkpoints.load();
+  const CommitNumber traced = load_checkpoint(disk, checkpoints, member.has_value());
   Replayed found{root.replay.resume, root.replay.resume};
   CommitNumber last = contents.last_commit();
   std::uint64_t durable =
@@ -41,8 +57,9 @@ Replayed replay(Disk& disk, Root root, const Segments& segments, LogReader& read
     if (traced > last) {
       segments.report_damage(found.end.address, "the log lacks commits that its checkpoint holds");
     }
-  } catch (const Corrupt& error) {
-    if (!member) throw;
+  } catch (const Error& error) {
+    // A log with no file has no end to lose, and its volume may only be late.
+    if (!member || segments.begin() == segments.end()) throw;
     throw DamagedLog(error.what(), reader.point());
   }
   return found;

@@ -60,7 +60,8 @@ void switch_over(const server::Contact& contact, const std::string& successor) {
 
 void vouch(const server::Contact& contact) {
   const std::vector<server::Overview> overviews = contact.census();
-  if (const auto primary = serving_primary(overviews.front().status)) {
+  const cluster::Status& before = overviews.front().status;
+  if (const auto primary = serving_primary(before); primary && !server::has_lost_etcd(before)) {
     throw Misuse(primary->name + " is serving, so nobody need be vouched for");
   }
   cluster::Names vouched;
@@ -72,7 +73,8 @@ void vouch(const server::Contact& contact) {
   }
   std::ranges::sort(vouched);
   fmt::print(stderr, "Vouched for {}.\n", printable(fmt::to_string(fmt::join(vouched, " and "))));
-  const cluster::Status after = await_primary(contact, contact.timeout());
+  const cluster::Status after =
+      await_primary(contact, contact.timeout(), &cluster::Status::register_answers);
   write_output(fmt::format("{} is the primary\n", printable(serving_primary(after).value().name)));
 }
 

@@ -122,9 +122,9 @@ void Links::on_frame(Link& link, Line& line, const Buffer& frame) {
 void Links::on_lost(Link& link, Line& line, const std::string& reason, Duration rest) const {
   if (std::exchange(line.wire, nullptr) == nullptr) return;
   line.redial_at = LeaseClock::now() + rest;
-  if (line.lane != cluster::Lane::prompt) return;
   const cluster::Name& name = link.member.name;
-  events_.on_lost(name);
+  events_.on_lost(name, line.lane);
+  if (line.lane != cluster::Lane::prompt) return;
   link.failed_probes = 0;  // They say nothing of its port while the machine is out of reach.
   if (std::exchange(link.last_problem, reason) != reason) {
     spdlog::warn("no link to {} at {}: {}", name, link.member.for_members, reason);

@@ -17,7 +17,7 @@ class Links {
     std::function<void(const cluster::Name& from, Post post)> on_post;
     // With what to tell that member: about once a second, and whenever it changes.
     std::function<void(const cluster::Name& member, const Reach& reach)> on_probed;
-    std::function<void(const cluster::Name& from)> on_lost;
+    std::function<void(const cluster::Name& from, cluster::Lane lane)> on_lost;
   };
 
   Links(net::asio::io_context& context, cluster::Address self, std::string key, std::string secret,

@@ -57,8 +57,8 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
       links_(context_, self_, net::public_key_of(resources.folder.keys().tls), secret_,
              {std::bind_front(&MemberHost::on_post, this),
               [this](const cluster::Name& name, const Reach& reach) { port_.send(name, reach); },
-              [this](const cluster::Name& from) {
-                post([this, from](Time now) { member_->on_link_lost(from, now); });
+              [this](const cluster::Name& from, cluster::Lane lane) {
+                post([=, this](Time now) { member_->on_link_lost(from, lane, now); });
               }}),
       keeper_(resources.folder.directory(), self_, secret_,
               {[this](const cluster::Voter& voter) {

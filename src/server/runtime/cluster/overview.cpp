@@ -15,6 +15,14 @@ std::optional<cluster::Address> serving_primary(const cluster::Status& status) {
   return std::nullopt;
 }
 
+bool has_lost_etcd(const cluster::Status& status) {
+  const auto runs_without_vote = [](const cluster::MemberStatus& member) {
+    return member.role != cluster::Role::unknown && !member.votes;
+  };
+  return !status.register_answers && std::ranges::any_of(status.members, runs_without_vote) &&
+         std::ranges::count_if(status.members, &cluster::MemberStatus::in_sync) == 1;
+}
+
 std::string obstacle_in(const cluster::Status& status) {
   const bool hears_nobody =
       std::ranges::count(status.members, cluster::Role::unknown, &cluster::MemberStatus::role) >= 2;
@@ -56,6 +64,7 @@ std::vector<std::string> problems_in(const cluster::Status& status) {
   if (!serving_primary(status)) problems.push_back(obstacle_in(status));
   if (!status.register_answers) {
     problems.emplace_back("etcd does not answer, so the cluster cannot outlast another failure");
+    if (has_lost_etcd(status)) problems.back() += "; if that lasts, run `strake cluster vouch`";
   }
   for (const cluster::MemberStatus& member : status.members) {
     if (!member.doubt.empty()) {

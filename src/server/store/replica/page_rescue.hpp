@@ -20,8 +20,8 @@ class PageRescue {
   // Whether the page has anything, and could be read without the disk.
   [[nodiscard]] bool is_cached(PageId page) const;
 
-  // These two wait for the disk. The second stores the copy if it is whole, and ends the wait for
-  // it.
+  // These wait for the disk. The last stores the copy if it is whole, and ends the wait for it.
+  [[nodiscard]] bool disk_works() const { return parts_.contents.file.disk_works(); }
   [[nodiscard]] PageCopy read(const PageVersion& version) const;
   void take(const PageCopy& copy);
 

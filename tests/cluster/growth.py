@@ -1,13 +1,13 @@
-"""A first member keeps its history for as long as nobody else has been in sync."""
+"""Faults while a member joins."""
 
 import os
 
 from machines import Cluster
 
-from harness import MIB, make_objects, require, small_disk, within
+from harness import HANG_TIME, MIB, make_objects, require, small_disk, within
 
 
-def test_its_disk_was_too_small():
+def test_a_joiner_whose_disk_was_too_small_is_taken_away():
     cluster = Cluster()
     first, joiner = cluster.begin(), cluster.machines[1]
     make_objects(cluster.connect(), 20, os.urandom(MIB))
@@ -24,4 +24,4 @@ def test_its_disk_was_too_small():
         cluster.cli("cluster", "vouch", timeout=4)
         return not cluster.refuses_to_serve()
 
-    assert within(10, serves_once_vouched_for), cluster.status()["problems"]
+    assert within(HANG_TIME, serves_once_vouched_for), cluster.status()["problems"]

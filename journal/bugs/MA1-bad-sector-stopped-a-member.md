@@ -1,0 +1,13 @@
+# A bad sector kept a member from starting
+
+**Found by** an independent test of the cluster, by a model.
+
+**How it showed.** It exited with 18 at every start, though wrong bytes in the same place were mended at once.
+
+**Cause.** Recovery passed the read error on, and a member goes to the others only for damage.
+
+**Fix.** For a member, a block of the journal or log that fails twice while the disk works is damage. A disk that fails as a whole still ends the process, so an outage of it costs no store.
+
+**Test.** `BadSector.InTheJournalCostsACopy` and `InTheLogIsMended`. Both fail without the fix.
+
+**Cost.** None.
