@@ -7,6 +7,14 @@ from harness import Server, attempt, cli, make_objects, succeed, write
 CORRUPT, COPIED_FOLDER = 12, 22
 
 
+def test_none_is_confirmed_from_a_log_that_was_moved_away():
+    server = Server(folder=Path("db"))
+    succeed(server.cli("put", "part", input="old"))
+    with server.frozen():
+        succeed(attempt("sh", "-ec", "cp -a db/log moved; rm -r db/log; ln -s ../moved db/log"))
+    assert server.cli("put", "part", "--timeout", 3, input="lost").returncode != 0
+
+
 def crash_after_a_copy():
     server = Server(folder=Path("db"))
     db = server.connect()

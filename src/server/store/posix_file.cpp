@@ -110,7 +110,14 @@ class PosixFile final : public File {
   }
 
   void write(std::uint64_t offset, Bytes bytes) override { write(offset, bytes, 0); }
-  void write_forced(std::uint64_t offset, Bytes bytes) override { write(offset, bytes, RWF_DSYNC); }
+  // Nothing is durable in a file that has been removed, as by a move to another disk.
+  void write_forced(std::uint64_t offset, Bytes bytes) override {
+    if (!had_name_) had_name_ = has_name();  // Some file systems count no names.
+    write(offset, bytes, RWF_DSYNC);
+    if (had_name_ && !has_name()) {
+      throw DiskError(path_.string() + " was moved or removed while it was in use");
+    }
+  }
 
   void force() override {
     if (with_room(ballast_, [&] { return fsync(file_.get()); }) != 0)
@@ -118,6 +125,13 @@ class PosixFile final : public File {
   }
 
  private:
+  // Asking for its times too would have the next write force them.
+  [[nodiscard]] bool has_name() const {
+    struct statx status{};
+    return statx(file_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, &status) != 0 ||
+           status.stx_nlink > 0;
+  }
+
   [[nodiscard]] bool seen_in_cache(std::uint64_t offset) const {
     const auto page = static_cast<off_t>(round_down(offset, sysconf(_SC_PAGESIZE)));
     void* mapped = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, file_.get(), page);
@@ -186,6 +200,7 @@ class PosixFile final : public File {
   Descriptor file_;
   fs::path path_;
   std::shared_ptr<Ballast> ballast_;
+  std::atomic<bool> had_name_ = false;
   Mutex appending_;  // Keeps zeros off the space that another thread has just been given.
 };
 
