@@ -1,6 +1,7 @@
 // What revisions cost, and what becomes of them when disks fill or rot.
 #include <gmock/gmock.h>
 
+#include "store/replica/replica.hpp"
 #include "store/revision_rig.hpp"
 
 namespace strake::test {
@@ -200,6 +201,18 @@ class StoreRevisionRot : public StoreRevision {
     return rig.store->read(first_page, state_of_revision(rig, revision), false).whole();
   }
 };
+
+TEST_F(StoreRevisionRot, LB1IsFoundBeforeACopyThoughThePresentPageIsKnownToBeDamaged) {
+  change_and_fold("new");
+  rig.store.reset();
+  set_bad(true);
+  Store member(rig.disk, rig.options, AsMember{});
+  ASSERT_FALSE(member.read(first_page, member.newest(), false).whole());
+  rig.disk.sleeper = [&](Duration span) { rig.disk.set_now(rig.disk.now() + span); };
+  for (const auto source = member.replica().begin_copy(block_size); !source->check_some();) {
+  }
+  EXPECT_EQ(member.replica().pages().wanted(10, false).size(), 2);
+}
 
 TEST_F(StoreRevisionRot, DamageToAKeptImageIsReportedAndSparesThePresent) {
   rig.commit(Rig::erase(object_id(first_page, 0)));

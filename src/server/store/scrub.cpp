@@ -15,11 +15,12 @@ Scrubbed scrub_pages(Contents& contents, PageId first, PageId count) {
   const PageIndex& index = contents.index;
   std::vector<PageId> pages;
   for (PageId id = first; id - first < count; ++id) {
-    // The cleaner keeps trying those that are known to be damaged.
-    if (index.head(id).newest != 0 && !index.damage().has(id)) pages.push_back(id);
+    if (index.head(id).newest != 0) pages.push_back(id);
   }
-  const bool read =
-      contents.builder.check_images(pages) && contents.builder.check_kept_images(pages);
+  const bool kept_read = contents.builder.check_kept_images(pages);
+  // The cleaner keeps trying those that are known to be damaged.
+  std::erase_if(pages, [&](PageId id) { return index.damage().has(id); });
+  const bool read = kept_read && contents.builder.check_images(pages);
   return {pages.size(), !read};
 }
 
