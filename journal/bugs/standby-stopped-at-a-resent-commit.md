@@ -8,4 +8,4 @@
 
 **Fix.** Following skips them too. The log's chain of checksums shows that they are the same commits.
 
-**Test.** Cluster seeds 5003501 and 5006913 fail without it, at 9ff28e8a. No scripted test guards it.
+**Test.** Cluster seeds 5003501 and 5006913 fail without it, at 9ff28e8a. So does `StoreFollowing.KF2*`, which was added later.
