@@ -77,6 +77,9 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
   if (search_.is_superseded(attempt)) {
     return pass_over("it serves a folder from before the cluster was made, or last replaced");
   }
+  if (search_.is_premature(attempt, now())) {
+    return pass_over("it serves a later history, but the cluster may still be serving");
+  }
   if (current_) {
     if (discarded || current_->session.witness().epoch == welcome.state.epoch) {
       return pass_over("it has not taken over");

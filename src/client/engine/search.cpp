@@ -88,8 +88,7 @@ void Search::on_members(Attempt attempt, const protocol::Members& members, Time 
 }
 
 bool Search::is_superseded(Attempt attempt) {
-  return server_of(attempt).generation < generation_.value_or(0) ||
-         is_premature(attempt, link_.now());
+  return server_of(attempt).generation < generation_.value_or(0);
 }
 
 bool Search::is_premature(Attempt attempt, Time now) {

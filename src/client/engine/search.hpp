@@ -35,8 +35,7 @@ class Search {
 
   void on_greeted(Attempt attempt, Time now);
   void on_members(Attempt attempt, const protocol::Members& members, Time now);
-  // Whether the server that welcomes this attempt is of an earlier generation than is known, or
-  // is premature.
+  // Whether the server that welcomes this attempt is of an earlier generation than is known.
   [[nodiscard]] bool is_superseded(Attempt attempt);
   // Whether it is of a later one, and the known cluster has yet to show that it does not serve.
   [[nodiscard]] bool is_premature(Attempt attempt, Time now);
