@@ -13,6 +13,7 @@ namespace strake::storage {
 namespace {
 
 constexpr const char* first_part = store_folders.front();
+constexpr const char* end_file = "state/log-end";
 
 std::vector<Mark> marks_in(Disk& disk, const std::string& part) {
   constexpr std::size_t digits = 16;
@@ -28,6 +29,30 @@ std::vector<Mark> marks_in(Disk& disk, const std::string& part) {
     if (name == mark.name()) marks.push_back(mark);
   }
   return marks;
+}
+
+// Zero if there is none. A damaged one may have been torn.
+std::uint64_t written_end(Disk& disk) {
+  const auto file = disk.open(end_file);
+  Blocks memory;
+  try {
+    const auto payload = file ? unseal(memory.read(*file, 0, block_size), 0) : std::nullopt;
+    return payload ? load<std::uint64_t>(payload->data()) : 0;
+  } catch (const DiskError&) {
+    return 0;
+  }
+}
+
+bool write_end(Disk& disk, std::uint64_t log_end) {
+  const auto file = disk.open(end_file);
+  if (!file || file->size() < block_size) return false;
+  Blocks memory;
+  file->write_forced(0, seal(memory, log_end, 0));
+  return true;
+}
+
+void limit_written_end(Disk& disk, std::uint64_t log_end) {
+  if (written_end(disk) > log_end) write_end(disk, log_end);
 }
 
 std::uint64_t self_of(Disk& disk, const std::string& part, const std::string& file) {
@@ -143,8 +168,8 @@ bool is_own_mark(Disk& disk, const std::string& name) {
 bool mark_parts(Disk& disk, std::uint64_t log_end) {
   std::map<std::string, std::string> added;
   std::map<std::string, std::string> old;
-  for (const char* part : store_folders) {
-    const Mark wanted{part, disk.fingerprint(""), 0, std::exchange(log_end, 0)};  // The first's.
+  for (std::uint64_t end = log_end; const char* part : store_folders) {
+    const Mark wanted{part, disk.fingerprint(""), 0, std::exchange(end, 0)};  // The first's.
     const std::vector<Mark> marks = marks_in(disk, part);
     if (marks.size() == 1 && marks[0].log_end == wanted.log_end && is_true(disk, marks[0])) {
       disk.force_folder(part);  // Whoever made it may have died before this.
@@ -159,6 +184,7 @@ bool mark_parts(Disk& disk, std::uint64_t log_end) {
     // Where files have no fingerprints, it may have replaced one of the same name.
     if (old.erase(*name) == 0) added.emplace(*name, part);
   }
+  limit_written_end(disk, log_end);
   remove_marks(disk, old);
   return true;
 }
@@ -166,10 +192,13 @@ bool mark_parts(Disk& disk, std::uint64_t log_end) {
 // Of two marks, the lesser came with the files that were written over the folder.
 std::uint64_t marked_log_end(Disk& disk, bool marked) {
   const std::vector<Mark> marks = marks_in(disk, first_part);
-  return marked && !marks.empty() ? std::ranges::min(marks, {}, &Mark::log_end).log_end : 0;
+  if (!marked || marks.empty()) return 0;
+  const std::uint64_t named = std::ranges::min(marks, {}, &Mark::log_end).log_end;
+  return marks.size() == 1 ? std::max(named, written_end(disk)) : named;
 }
 
 void advance_marks(Disk& disk, std::uint64_t log_end, std::uint64_t witnessed) {
+  limit_written_end(disk, std::max(log_end, witnessed));
   for (const char* part : store_folders) {
     const std::uint64_t end = std::max(log_end, std::exchange(witnessed, 0));
     // The last start may have died before forcing its rename, which this one must not overtake.
@@ -180,17 +209,30 @@ void advance_marks(Disk& disk, std::uint64_t log_end, std::uint64_t witnessed) {
   }
 }
 
-EndMark::EndMark(Disk& disk, bool marked) : disk_(disk) {
+EndMark::EndMark(Disk& disk, bool marked) : disk_(disk), address_(marked_log_end(disk, marked)) {
   const std::vector<Mark> marks = marks_in(disk, first_part);
   if (marked && !marks.empty()) mark_ = marks.front();
+}
+
+void EndMark::prepare_for_full_disk() {
+  auto file = disk_.open(end_file);
+  if (!file) file = disk_.create(end_file);
+  if (!file || !file->reserve(block_size)) return;
+  file->force();
+  disk_.force_folder(first_part);
 }
 
 bool EndMark::advance(std::uint64_t log_end) {
   if (!mark_) return false;
   Mark next = *mark_;
   next.log_end = log_end;
-  if (!rename_mark(disk_, mark_->name(), next)) return false;
-  mark_ = std::move(next);
+  if (log_end < address_) limit_written_end(disk_, log_end);
+  if (rename_mark(disk_, mark_->name(), next)) {
+    mark_ = std::move(next);
+  } else if (log_end < mark_->log_end || !write_end(disk_, log_end)) {
+    return false;
+  }
+  address_ = log_end;
   return true;
 }
 

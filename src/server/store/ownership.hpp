@@ -53,12 +53,15 @@ class EndMark {
  public:
   // advance_marks() has come first.
   EndMark(Disk& disk, bool marked);
-  // Durably. Fails if the folder has no marks yet, or no room for a name.
+  // Makes a file that takes the address whenever there is no room for a name, if there is room now.
+  void prepare_for_full_disk();
+  // Durably. Fails if the folder has no marks yet, or neither room for a name nor that file.
   bool advance(std::uint64_t log_end);
-  [[nodiscard]] std::uint64_t address() const { return mark_ ? mark_->log_end : 0; }
+  [[nodiscard]] std::uint64_t address() const { return address_; }
 
  private:
   Disk& disk_;
+  std::uint64_t address_;
   std::optional<Mark> mark_;
 };
 

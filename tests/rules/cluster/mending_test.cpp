@@ -247,6 +247,36 @@ TEST_F(RottedLog, OnBothOthersCostsAStandbyItsStoreOnlyForACopyThatOpens) {
   EXPECT_EQ(copies(c), 1);
 }
 
+TEST_F(RottedLog, LD9ThatCannotBeRewrittenDoesNotStopThePrimary) {
+  const std::uint64_t address = write_without_c();
+  const std::uint64_t size = cluster.options.store.segment_bytes;
+  while (log_of(a).forced.address < address + 2 * size) write(q, std::string(1500, 'q'));
+  pass(10s);
+  rot(a, address);
+  a.before_disk = [name =
+                       fmt::format("log/segment-{:016x}", address / size)](const auto& operation) {
+    return operation.kind == SimDisk::Operation::Kind::write && operation.name == name;
+  };
+  c.start();
+  EXPECT_TRUE(soon([&] { return cluster.whole(); }, 20s));
+  EXPECT_TRUE(serves(a));
+  heal();
+}
+
+TEST_F(RottedLog, KB13AtItsEndIsNoticedThoughItsMarkCouldNotBeRenamed) {
+  drop(c);
+  b.disk().set_most_names(0);
+  const std::uint64_t address = log_of(b).forced.address;
+  write(p, "1");
+  b.stop(Crash::power_loss);
+  a.stop(Crash::power_loss);
+  rot(b, address);
+  b.start();
+  c.start();
+  pass(1s);
+  EXPECT_THAT(b.vouch(), testing::Optional(testing::HasSubstr("in doubt")));
+}
+
 TEST_F(RottedLog, AtItsEndIsSentAgain) {
   const std::uint64_t address = log_of(c).forced.address;
   write(p, "1");

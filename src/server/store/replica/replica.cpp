@@ -39,6 +39,7 @@ std::optional<LogPoint> mend_groups(const Segments& segments, const Identity& id
     }
   } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): the rest is of no use.
   } catch (const Corrupt&) {    // NOLINT(bugprone-empty-catch): only a copy replaces a lost file.
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): that block was damaged already.
   }
   return mended;
 }

@@ -86,6 +86,7 @@ ReplicatedLog::ReplicatedLog(const ReplicaParts& parts, Replayed replayed)
     push(std::move(group), Origin::another, growth);
   }
   renew_promises();
+  parts.end_mark.prepare_for_full_disk();
   if (last().term.history == parts.identity.history) halted_ = last().term.halted;
 }
 
@@ -463,10 +464,11 @@ void ReplicatedLog::note_forced(LogPoint end) {
   listener_.on_forced();
 }
 
-// A folder with no room for the new name keeps the old one. Waiting would stop the very erases that
-// make room.
 void ReplicatedLog::move_mark(std::uint64_t address) {
-  if (address > parts_.end_mark.address()) parts_.end_mark.advance(address);
+  if (address > parts_.end_mark.address() && !parts_.end_mark.advance(address)) {
+    parts_.disk.sleep(std::chrono::milliseconds(1));  // It is tried again at once.
+    return parts_.end_mark.prepare_for_full_disk();
+  }
   const MutexLock lock(mutex_);
   marked_ = std::max(marked_, address);
   advance_durable();
