@@ -16,3 +16,6 @@ An offline `verify` after the stop was not chosen: it would mend nothing, and th
 **Tests.** `Cluster.commands.dissolving_first_mends_the_folder_that_stays` and `BeforeDissolving.LA5*`.
 
 **Cost.** `dissolve` begins later by the time of one `verify`, during which the cluster serves.
+
+**The same mistake in `force`,** which also says to empty the other folders. It now verifies its folder first, and takes a damaged
+one only with `--anyway`. The test is `Cluster.commands.a_damaged_folder_is_forced_only_on_request`.

@@ -76,18 +76,35 @@ def test_a_cluster_goes_back_to_one_server_under_its_clients():
     assert primary.etcd() is None
 
 
-def test_dissolving_first_mends_the_folder_that_stays():
+def cluster_with_a_stored_page():
     cluster = Cluster()
     single = Server()
     succeed(single.cli("put", "part", input="steel, 12 mm"))
     succeed(single.cli("backup", "backup"))
     succeed(cli("restore", "backup", cluster.machines[0].folder))  # Into the page file.
-    primary = cluster.form().primary()
-    with (primary.folder / "pages/images").open("r+b") as images:
+    return cluster.form()
+
+
+def rot_page(machine):
+    with (machine.folder / "pages/images").open("r+b") as images:
         images.seek(images.read().index(b"steel, 12 mm"))
         images.write(b"rust")
         images.flush()
         os.fsync(images)
+
+
+def test_a_damaged_folder_is_forced_only_on_request():
+    cluster = cluster_with_a_stored_page()
+    for machine in cluster.machines:
+        machine.kill()
+    rot_page(damaged := cluster.machines[0])
+    assert cli("cluster", "force", damaged.folder).returncode == 12
+    succeed(cli("cluster", "force", damaged.folder, "--anyway"))
+
+
+def test_dissolving_first_mends_the_folder_that_stays():
+    cluster = cluster_with_a_stored_page()
+    rot_page(cluster.primary())
     verified = cli("verify", cluster.dissolve().folder)
     assert verified.returncode == 0, verified.stderr
 

@@ -239,8 +239,13 @@ void add_member_commands(CLI::App& cluster, Arguments& args) {
     });
   }
 
-  folder_command(cluster, "force", "Go on from one stopped member, with a new history", args)
-      .callback([&] { advise(force_cluster(args.folder)); });
+  auto& forcing =
+      folder_command(cluster, "force", "Go on from one stopped member, with a new history", args);
+  const auto* anyway =
+      forcing.add_flag("--anyway")
+          ->description("Even if it is damaged, or another folder is known to be better")
+          ->disable_flag_override();
+  forcing.callback([&args, anyway] { advise(force_cluster(args.folder, anyway->count() > 0)); });
   folder_command(cluster, "dissolve", "Go back to one server, on the primary's folder", args)
       .callback([&] { advise(dissolve_cluster(args.folder)); });
 }

@@ -27,6 +27,7 @@ using server::serving_primary;
 constexpr Duration time_to_answer = 10s;
 constexpr Duration time_to_take_over = 10s;
 constexpr Duration time_to_retire = 60s;
+constexpr std::size_t verifying_threads = 8;
 
 // Gives the folder's turn.
 Descriptor require_stopped(const Folder& database) {
@@ -134,6 +135,17 @@ void require_nobody_serves(const Folder& folder) {
     }
     // Two that run may be in the middle of a takeover.
     if (overviews.size() == 1 || LeaseClock::now() > deadline) return;
+  }
+}
+
+void require_undamaged(const Folder& folder) {
+  PosixDisk disk(folder.directory(), PosixDisk::Access::read);
+  try {
+    Store::verify(disk, [](auto /*done*/, auto /*all*/) {}, verifying_threads);
+  } catch (const Corrupt& damage) {
+    throw Corrupt(fmt::format(
+        "this folder is damaged, so force another member, or add --anyway if none is left: {}",
+        damage.what()));
   }
 }
 
@@ -276,11 +288,12 @@ std::string join_cluster(const Contact& contact, const fs::path& folder,
                      self.name, folder.string());
 }
 
-std::string force_cluster(const fs::path& folder) {
+std::string force_cluster(const fs::path& folder, bool anyway) {
   const Folder database(folder);
   const cluster::Address self = MemberFile::read(database.directory()).self;
   require_stopped(database);
   require_nobody_serves(database);
+  if (!anyway) require_undamaged(database);
   database.adopt(/*new_history=*/true);
   MemberFile::remove(database.directory());
   make_first_member(database, self);

@@ -11,7 +11,7 @@ std::string init_cluster(const std::filesystem::path& folder, const net::Address
 std::string join_cluster(const server::Contact& contact, const std::filesystem::path& folder,
                          const net::Address& address, const std::string& replaced);
 // Has a stopped member go on alone, with a new history.
-std::string force_cluster(const std::filesystem::path& folder);
+std::string force_cluster(const std::filesystem::path& folder, bool anyway);
 // Stops a cluster for good, and leaves its primary's folder a single server's.
 std::string dissolve_cluster(const std::filesystem::path& folder);
 
