@@ -10,16 +10,18 @@
 namespace strake {
 namespace {
 
-// The fingerprint of the database's folder, a space, the archive's path, a zero and its own path.
-// Until the archive is reached the first path is empty, and its place follows another zero.
-constexpr const char* link_file = "archive-link";
+// The file has the fingerprint of the database's folder, a space, the archive's path, a zero and
+// its own path. Until the archive is reached the first path is empty, and its place follows another
+// zero.
 
 std::string link_prefix(const Directory& database) {
   return fmt::format("{:016x} ", fingerprint(database.descriptor(), database.path()));
 }
 
 std::string link_text(const Directory& database) {
-  return database.contains(link_file) ? PrivateFile(database, link_file, O_RDONLY).read() : "";
+  return database.contains(archive_link_file)
+             ? PrivateFile(database, archive_link_file, O_RDONLY).read()
+             : "";
 }
 
 // Empty if the disk will not give it, so that it is written anew.
@@ -34,14 +36,14 @@ std::string readable_link_text(const Directory& database) {
 // A snapshot of a volume has the original's fingerprint, but is mounted elsewhere.
 bool has_twin_at(const Directory& database, const std::filesystem::path& path) {
   const auto home = Directory::find(path);
-  return home && !PrivateFile(database, link_file, O_RDONLY).is_at(*home) &&
+  return home && !PrivateFile(database, archive_link_file, O_RDONLY).is_at(*home) &&
          link_text(*home).starts_with(link_prefix(database));
 }
 
 void write_link(const Directory& database, const std::string& folder, const std::string& rest) {
   const std::string text = link_prefix(database) + folder + '\0' +
                            std::filesystem::absolute(database.path()).string() + rest;
-  if (readable_link_text(database) != text) replace_file(database, link_file, text);
+  if (readable_link_text(database) != text) replace_file(database, archive_link_file, text);
 }
 
 }  // namespace
@@ -77,9 +79,11 @@ void expect_archive(const Directory& database, const std::optional<std::filesyst
 
 void check_link(const Directory& database) { std::ignore = link_text(database); }
 
-std::filesystem::path link_path(const Directory& database) { return database.path() / link_file; }
+std::filesystem::path link_path(const Directory& database) {
+  return database.path() / archive_link_file;
+}
 
-bool has_archive(const Directory& database) { return database.contains(link_file); }
+bool has_archive(const Directory& database) { return database.contains(archive_link_file); }
 
 std::filesystem::path linked_archive(const Directory& database) {
   const std::string text = link_text(database);

@@ -9,6 +9,8 @@
 // Calls throw DiskError.
 namespace strake {
 
+inline constexpr const char* archive_link_file = "archive-link";
+
 struct ArchiveLink {
   std::filesystem::path archive;  // Empty if it is unknown.
   bool reached = false;           // It has files of the database's history.

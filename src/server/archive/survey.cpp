@@ -18,6 +18,8 @@ constexpr int rest_after_failure = 5;
 std::optional<CommitNumber> ArchiveSurvey::last_gap(CommitNumber from, CommitNumber newest) {
   headers_.erase(headers_.begin(), headers_.upper_bound(from));
   const std::vector<CommitNumber> files = archived_files(folder_);
+  std::erase_if(forced_,
+                [&](CommitNumber file) { return !std::ranges::binary_search(files, file); });
   if (!files.empty() && files.back() > newest) {
     throw Error(fmt::format("{} is not this database's, and must be moved away",
                             (folder_.path() / archive_file_name(files.back())).string()));
@@ -26,14 +28,28 @@ std::optional<CommitNumber> ArchiveSurvey::last_gap(CommitNumber from, CommitNum
   const auto reaches = [&](CommitNumber file) {
     return file <= from || header(file).after.number <= from;
   };
+  forced_.insert(newest);  // Its writer sees to that.
   CommitNumber later = newest;
   std::uint64_t unlinked_bytes = 0;
   for (const CommitNumber earlier : std::views::reverse(files)) {
     if (earlier >= later) continue;
     if (reaches(later) || !joins(earlier, later, unlinked_bytes)) break;
+    force_once(earlier);
     later = earlier;
   }
   return reaches(later) ? std::nullopt : std::optional(header(later).after.number);
+}
+
+void ArchiveSurvey::force_all() {
+  for (const CommitNumber file : archived_files(folder_)) force_once(file);
+}
+
+// Whoever has just copied the file here, or put it back, may have left it in the cache.
+void ArchiveSurvey::force_once(CommitNumber file) {
+  if (forced_.contains(file)) return;
+  PrivateFile(folder_, archive_file_name(file), O_RDONLY).force();
+  folder_.force();
+  forced_.insert(file);
 }
 
 template <class Read>

@@ -1,6 +1,7 @@
 #pragma once
 #include <future>
 #include <map>
+#include <set>
 
 #include "archive/format.hpp"
 #include "base/time.hpp"
@@ -17,6 +18,8 @@ class ArchiveSurvey {
   // The commit that ends the last gap between commit `from` and the file `newest`.
   // Throws Error if it cannot tell.
   [[nodiscard]] std::optional<CommitNumber> last_gap(CommitNumber from, CommitNumber newest);
+  // That forces the files which it relies on. After a move, earlier backups need the rest too.
+  void force_all();
 
  private:
   struct Failure {
@@ -36,6 +39,7 @@ class ArchiveSurvey {
   template <class Read>
   auto read_sparingly(CommitNumber file, Read read);
   [[nodiscard]] const ArchiveHeader& header(CommitNumber file);
+  void force_once(CommitNumber file);
   [[nodiscard]] bool joins(CommitNumber earlier, CommitNumber later, std::uint64_t& unlinked_bytes);
 
   Directory folder_;
@@ -43,6 +47,7 @@ class ArchiveSurvey {
   // What it has read, by each file's `after`.
   std::map<CommitNumber, ArchiveHeader> headers_;
   std::map<std::array<std::uint64_t, 3>, bool> joints_;  // Also by its size, and the next file's.
+  std::set<CommitNumber> forced_;
   std::map<CommitNumber, Unreadable> failures_;  // Last, as it waits for retries that use the rest.
 };
 

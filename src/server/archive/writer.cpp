@@ -367,6 +367,19 @@ void ArchiveWriter::close() {
   folder_.remove(archive_tail_name);
 }
 
+void ArchiveWriter::try_to_note_behind() {
+  try {
+    note_behind(true);
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the first failure says more.
+  }
+}
+
+void ArchiveWriter::note_behind(bool behind) {
+  if (std::exchange(end_.behind, behind) == behind) return;
+  end_file_.write(encode(end_), /*with_twin=*/true);
+  end_file_.force();
+}
+
 // Adds the groups that follow commit `start`.
 void ArchiveWriter::add_news(const LogExcerpt& excerpt, CommitNumber start) {
   if (!current_ || excerpt.skipped) add_extents();

@@ -53,6 +53,9 @@ class ArchiveWriter {
   void tidy(bool all = false, std::launch policy = std::launch::async);
   // Forces the file, and removes the tail.
   void close();
+  // These set and clear ArchiveEnd::behind. The first is for after a failure, and does not throw.
+  void try_to_note_behind();
+  void note_caught_up() { note_behind(false); }
 
   [[nodiscard]] const Directory& folder() const { return folder_; }
   // The newest commit that it has, unless it is empty.
@@ -89,6 +92,7 @@ class ArchiveWriter {
   void pad();
   void force_file();
   void require_in_place() const;
+  void note_behind(bool behind);
   void note_resumed();
   void note_end();
   void force_end();

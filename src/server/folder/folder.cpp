@@ -12,6 +12,7 @@
 #include "folder/generation.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "folder/kinds.hpp"
+#include "folder/member_file.hpp"
 #include "net/crypto.hpp"
 #include "net/tls.hpp"
 #include "store/posix_disk.hpp"
@@ -120,6 +121,14 @@ void Folder::complete(const Directory& folder, const Keys& keys) {
 std::vector<std::string> Folder::completing_files() {
   return {generation_file, draft_of(generation_file), address_file, draft_of(address_file),
           keys_file,       draft_of(keys_file)};
+}
+
+std::vector<std::string> Folder::own_files() {
+  std::vector<std::string> names{
+      accounts_file,   newest_accounts_file, upgraded_file,           behind_file,
+      superseded_file, archive_link_file,    ArchiveState::file_name, MemberFile::name};
+  std::ranges::copy(completing_files(), std::back_inserter(names));
+  return names;
 }
 
 void Folder::require_keys(const Directory& folder) {
@@ -309,8 +318,7 @@ void Folder::require_current() const {
 
 void Folder::adopt(bool new_history) const {
   PosixDisk disk(directory_);
-  for (const std::string& file :
-       std::array<std::string, 3>{keys_file, draft_of(keys_file), accounts_file}) {
+  for (const std::string& file : own_files()) {
     if (directory_.contains(file)) PrivateFile(directory_, file, O_RDONLY).force();
   }
   directory_.force();

@@ -23,6 +23,8 @@ class Folder {
   static void complete(const Directory& folder, const Keys& keys);
   // All that complete() may leave there.
   [[nodiscard]] static std::vector<std::string> completing_files();
+  // All that it may have outside the store's folders, with those last.
+  [[nodiscard]] static std::vector<std::string> own_files();
   // Throws Corrupt if the folder is a database's but for its keys.
   static void require_keys(const Directory& folder);
   // Throws WrongFolder if there is no database.

@@ -7,12 +7,9 @@
 namespace strake {
 namespace {
 
-// A copy of what the last change made, in case an older file was put back.
-constexpr const char* newest_file = "accounts-newest.json";
-
 std::uint64_t newest_revision(const Directory& folder) {
   try {
-    return parse_file(folder, newest_file, parse_accounts).revision;
+    return parse_file(folder, newest_accounts_file, parse_accounts).revision;
   } catch (const Error&) {
     return 0;
   }
@@ -44,7 +41,7 @@ Accounts import_accounts(const Folder& folder, Store& store) {
 void remove_inherited_accounts(const Directory& folder) {
   try {
     bool removed = false;
-    for (const std::string name : {accounts_file, newest_file}) {
+    for (const std::string name : {accounts_file, newest_accounts_file}) {
       for (const std::string& file : {name, draft_of(name), name + ".room"}) {
         removed |= folder.contains(file) && folder.remove(file);
       }

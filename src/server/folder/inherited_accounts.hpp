@@ -7,6 +7,8 @@
 namespace strake {
 
 inline constexpr const char* accounts_file = "accounts.json";
+// A copy of what the last change made, in case an older file was put back.
+inline constexpr const char* newest_accounts_file = "accounts-newest.json";
 
 // Their revision is above any that the folder has known.
 [[nodiscard]] Accounts inherited_accounts(const Directory& folder, const Keys& keys);

@@ -89,6 +89,7 @@ bool Archiver::try_to_catch_up(bool last) {
         throw ForeignArchive(writer_->folder(), writer_->through().value());
       }
       if (setup_.tail_bytes > 0 && !more) writer_->use_tail(setup_.tail_bytes);
+      if (!more) writer_->note_caught_up();
       const bool surveying = began >= survey_due_;
       if (surveying) survey();
       gate_.on_archived(*writer_->through(), writer_->revision(),
@@ -104,6 +105,7 @@ bool Archiver::try_to_catch_up(bool last) {
     throw;
   } catch (const std::exception& error) {
     if (dynamic_cast<const storage::LeftBehind*>(&error) != nullptr) unwritten_.reset();
+    if (writer_ && dynamic_cast<const DiskError*>(&error) != nullptr) writer_->try_to_note_behind();
     writer_.reset();
     gate_.on_failure(error.what());
     return false;
@@ -176,6 +178,7 @@ void Archiver::open() {
   writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
                   /*for_backup=*/gate_.announced() > afresh_for_);
   survey_.emplace(folder, source_.history);
+  if (state_->place != ArchiveState::place_of(setup_.archive)) survey_->force_all();
   if (!state_->needed_from) need_all_of(folder);
   survey_due_ = {};
 }

@@ -172,6 +172,18 @@ std::optional<ArchiveReader> open_archive(const RestoreOptions& options, std::ui
                   options.archive->string(), history));
 }
 
+std::optional<std::string> shortfall_of(const ArchiveReader& archive, CommitNumber backup) {
+  const auto& end = archive.end();
+  if (end && end->behind) return ArchiveEnd::behind_notice;
+  if (!end || end->through.number >= backup) return std::nullopt;
+  const CommitNumber last = archive.last_commit().value_or(ArchiveReader::DatedCommit{}).number;
+  if (last >= backup) return std::nullopt;
+  return fmt::format(
+      "The archive ends at commit {}, before the backup, so it is an old copy or was behind. Any "
+      "later commits are missing",
+      last);
+}
+
 CommitNumber last_commit(const Until& until, const BackupReader& backup,
                          const std::optional<ArchiveReader>& archive) {
   const Manifest& manifest = backup.manifest();
@@ -205,6 +217,7 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
     restorer.look_ahead(options.archive.value(), *archive);
   }
   Restored restored = restorer.finish();
+  if (archive && !until) restored.shortfall = shortfall_of(*archive, backup.commit().number);
   for (const auto& revision : backup.left_out()) restored.warnings.push_back(revision.warning());
   return restored;
 }

@@ -19,7 +19,8 @@ struct RestoreOptions {
 struct Restored {
   CommitNumber commit = 0;
   WallTime time;
-  std::vector<std::string> warnings;  // Of what came later, and of revisions that it lacks.
+  std::vector<std::string> warnings;     // Of what came later, and of revisions that it lacks.
+  std::optional<std::string> shortfall;  // Why it may lack commits that were asked for.
   bool has_administrator = false;
 };
 

@@ -1,5 +1,7 @@
 #include "cli/local_cluster.hpp"
 
+#include <sys/stat.h>
+
 #include <csignal>
 #include <set>
 #include <thread>
@@ -68,6 +70,17 @@ PrivateFile lock_cluster(const fs::path& top) {
   return file;
 }
 
+void require_movable(const fs::path& top, const char* part) {
+  struct statx status{};
+  if (statx(AT_FDCWD, (top / part).c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) != 0) {
+    throw_disk_error("examine", top / part);
+  }
+  if (S_ISDIR(status.stx_mode) && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return;
+  throw WrongFolder(fmt::format(
+      "{} is a link or a mount, which `cluster start` cannot move; use `strake cluster init`",
+      (top / part).string()));
+}
+
 void create(const fs::path& top, unsigned port, std::size_t memory) {
   constexpr unsigned highest = 65'536 - cluster::full_cluster * ports_of_a_server;
   if (port == 0 || port > highest) throw Misuse(fmt::format("--port must be 1 to {}", highest));
@@ -77,6 +90,7 @@ void create(const fs::path& top, unsigned port, std::size_t memory) {
           fmt::format("{} is one member's folder; run `strake serve` on it", top.string()));
     }
     require_servable(Folder(top));
+    for (const char* part : store_folders) require_movable(top, part);
   }
   for (const Server& server : servers_in(top)) require_free_ports(server.address(port), "--port");
   if (!holds_database(top)) Folder::create(top);
@@ -92,7 +106,7 @@ void create(const fs::path& top, unsigned port, std::size_t memory) {
 void move_database(const fs::path& from, const fs::path& to) {
   make_folder(to);
   std::vector<std::string> names(store_folders.begin(), store_folders.end());
-  std::ranges::copy(Folder::completing_files(), std::back_inserter(names));
+  std::ranges::copy(Folder::own_files(), std::back_inserter(names));
   for (const std::string& name : names) {
     if (exists(from / name)) fs::rename(from / name, to / name);
   }
@@ -108,9 +122,12 @@ class Starter {
       throw Misuse(fmt::format("this cluster was made with --port {}", port_));
     }
     const Server& first = servers_.front();
-    if (holds_database(top_)) move_database(top_, first.folder);
+    if (holds_database(top_)) {
+      move_database(top_, first.folder);
+      Folder(first.folder).adopt(/*new_history=*/false);
+    }
     if (std::ranges::any_of(servers_, &Server::is_member)) return;
-    Folder(first.folder).adopt(/*new_history=*/false);
+    require_servable(Folder(first.folder));
     init_cluster(first.folder, first.address(port_));
   }
 

@@ -1,0 +1,58 @@
+"""What `strake cluster start` makes of a folder that has a past."""
+
+import contextlib
+import json
+import shutil
+from pathlib import Path
+
+from machines import PORT, take_own_network
+
+from harness import HANG_TIME, Server, cli, skip_without, succeed, within
+
+
+@contextlib.contextmanager
+def started():
+    try:
+        yield cli("cluster", "start", "yard", "--port", PORT + 200, "--memory", "256MiB")
+    finally:
+        cli("cluster", "stop", "yard")  # They are outside the test's process group.
+
+
+def single_server(*flags):
+    skip_without(take_own_network(), "a network of its own")
+    server = Server(*flags, folder=Path("yard"))
+    succeed(server.cli("put", "part", input="steel"))
+    succeed(server.cli("backup", "backup"))
+    server.stop()
+    return server
+
+
+def test_a_single_servers_archive_is_not_forgotten():
+    single_server("--archive", Path("archive").resolve())
+
+    def problems():
+        return json.loads(succeed(cli("cluster", "status", "yard", "--json")))["problems"]
+
+    with started() as done:
+        succeed(done)
+        assert within(HANG_TIME, lambda: any("archive" in one for one in problems()))
+
+
+def test_a_folder_with_a_linked_part_is_refused_and_left_whole():
+    server = single_server()
+    Path("yard/pages").rename("pages")
+    Path("yard/pages").symlink_to("../pages")
+    succeed(cli("adopt", "yard", "--current"))
+    with started() as done:
+        assert done.returncode == 15, done.stderr
+    server.start()
+    assert succeed(server.cli("get", "part")) == "steel"
+
+
+def test_a_copy_is_not_adopted_unasked():
+    single_server()
+    Path("yard").rename("original")
+    shutil.copytree("original", "yard/server-1")  # As a copy of a dissolved cluster has it.
+    Path("yard/port").write_text(f"{PORT + 200}\n")
+    with started() as done:
+        assert done.returncode == 22, done.stderr

@@ -1,0 +1,93 @@
+"""An archive that is known to lack commits never passes for a whole one."""
+
+import shutil
+from pathlib import Path
+
+import harness
+from harness import HANG_TIME, Server, cli, require, succeed, within
+
+INCOMPLETE = 23
+
+
+def archived_server(archive):
+    server = Server("--archive", Path(archive).resolve())
+    succeed(server.cli("backup", "backup"))
+    succeed(server.cli("put", "part", input="first"))
+    await_health(server)
+    return server
+
+
+def await_health(server):
+    require(within(HANG_TIME, lambda: server.health() == "ok"), "a sound archive")
+
+
+def restart_with(server, archive):
+    server.flags = ("--archive", Path(archive).resolve())
+    server.start()
+    await_health(server)
+
+
+def test_one_whose_disk_is_full_says_so_until_it_catches_up():
+    disk = harness.small_disk("32m")
+    archive = disk / "archive"
+    server = archived_server(archive)
+    harness.fill(disk)
+    for _ in range(3):
+        succeed(server.cli("put", "part", input="x" * 100_000))
+    require(within(HANG_TIME, lambda: "is stuck" in server.health()), "the archive to be stuck")
+    with server.frozen():
+        restored = cli("restore", "backup", "short", "--archive", archive)
+        assert restored.returncode == INCOMPLETE and "was behind" in restored.stderr, restored
+        assert "was behind" in cli("verify", archive).stdout
+        succeed(cli("restore", "backup", "chosen", "--archive", archive, "--until", 1))
+
+    (disk / "filler").unlink()
+    await_health(server)
+    server.kill()
+    succeed(cli("restore", "backup", "whole", "--archive", archive))
+
+
+def test_one_that_ends_before_the_backup_is_named():
+    server = archived_server("old")
+    server.stop()
+    shutil.copytree("old", "new")
+    restart_with(server, "new")
+    succeed(server.cli("put", "part", input="second"))
+    succeed(server.cli("backup", "later"))
+    server.stop()
+    restored = cli("restore", "later", "short", "--archive", "old")
+    assert restored.returncode == INCOMPLETE and "before the backup" in restored.stderr, restored
+    succeed(cli("restore", "later", "whole", "--archive", "new"))
+
+
+def test_one_that_has_just_been_moved_outlasts_a_power_cut():
+    disk = harness.real_disk("mkfs.xfs")
+    server = archived_server("old")
+    succeed(server.cli("backup", "later"))
+    server.stop()
+    shutil.move("old", disk / "archive")
+    restart_with(server, disk / "archive")
+    commit = server.status()["commit"]
+    server.kill()
+    harness.cut_power(disk)
+    restored = succeed(cli("restore", "backup", "restored", "--archive", disk / "archive"))
+    assert restored.startswith(f"Restored commit {commit} ")
+
+
+def test_a_copy_with_an_empty_history_does_not_verify():
+    archived_server("archive").stop()
+    Path("archive", "f" * 16).mkdir()
+    verified = cli("verify", "archive")
+    assert verified.returncode == 12 and "f" * 16 in verified.stderr, verified
+
+
+def test_an_adopted_folder_knows_its_archive_after_a_power_cut():
+    disk = harness.real_disk("mkfs.xfs")
+    server = archived_server("archive")
+    server.stop()
+    shutil.copytree(server.folder, disk / "db")
+    succeed(cli("adopt", disk / "db", "--current"))
+    harness.cut_power(disk)
+    succeed(cli("verify", disk / "db"))
+    server.folder = disk / "db"
+    restart_with(server, "archive")
