@@ -33,10 +33,11 @@ std::string verify_backup(const fs::path& path, const OnProgress& progress) {
 std::string verify_archive(const fs::path& path, std::uint64_t history,
                            const OnProgress& progress) {
   const auto archive = ArchiveReader::open(path, history);
-  if (const fs::path folder = path / history_folder_name(history); fs::is_empty(folder)) {
-    throw Corrupt(
-        fmt::format("{} is empty. Use a whole copy, or remove that folder if it has been pruned",
-                    folder.string()));
+  const fs::path folder = path / history_folder_name(history);
+  if (!archive && !exists(folder / archive_end_name)) {
+    throw Corrupt(fmt::format(
+        "{} has no files. Use a whole copy, or remove that folder if it has been pruned",
+        folder.string()));
   }
   if (!archive) return {};
   const auto [after, through] = archive->verify(progress);
