@@ -12,4 +12,4 @@ Everyone else followed a waiter in a queue, so nobody overruled it.
 **Test.** `BusyAreas.LetAWholeCrowdFinish`, whose workload timed out without the fix, and `Locks.AReaderBehindARelayIsWokenOnceTheCertifierAwaitsIt`.
 
 **Not shown.** A temporary check then found no sleeping waiter and no unbroken cycle in thirteen such crowds. In 300 seeds it saw a free reader asleep 7 times, and a cycle some 400 times, between two calls of the core.
-A certification that is paused between slices would look so, but that was not confirmed.
+A certification that is paused between slices would look so, and [a checker](KB7-cycles-and-sleepers-were-pauses.md) has since confirmed that.

@@ -8,4 +8,5 @@
 
 **Fix.** The inserter waits until that holder has ended.
 
-**Test.** Seed 6243923 fails without it, at 67967e9f. No scripted test guards it.
+**Test.** Seed 6243923 fails without it, at 67967e9f. So does `K2AtFullSize.AnInsertDoesNotOvertakeALargeCommitThatFoundItsKeyAbsent` (KB1).
+A first version of that passed without the fix: on a tiny store the large commit waited for room, with its locks.

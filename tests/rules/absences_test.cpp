@@ -8,6 +8,8 @@ namespace {
 
 class Absences : public TrafficStage {
  protected:
+  using TrafficStage::TrafficStage;
+
   // Seven fill a leaf, and 250 are more than one may spill to.
   static std::string key(int number) { return fmt::format("{:06}{:1000}", number, ""); }
   // Every other number, from `first` on.
@@ -167,6 +169,25 @@ TEST_F(K2, AKeyIsNotForgottenWhenItsTradeMeetsADropThatFails) {
     txn.commit();
   };
   EXPECT_THROW(go_on(), Conflict);
+}
+
+class K2AtFullSize : public Absences {
+ protected:
+  K2AtFullSize() : Absences(StoreOptions{}) {}
+};
+
+// A commit of several parts has no number until its last.
+TEST_F(K2AtFullSize, AnInsertDoesNotOvertakeALargeCommitThatFoundItsKeyAbsent) {
+  Transaction large = relying_on_absence_of(61);
+  large.create(file, bytes_of(noise(4 * limits::redo_part)));
+  split();
+  Transaction rival = b.db.begin();
+  rival.bind(index, key(61), q);
+  stall_disk();
+  auto first = a.start_commit(large);
+  auto second = b.start_commit(rival);
+  resume_disk();
+  EXPECT_LT(first.get(), second.get());
 }
 
 }  // namespace

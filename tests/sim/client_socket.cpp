@@ -2,6 +2,7 @@
 
 #include "base/check.hpp"
 #include "base/codec.hpp"
+#include "sim/lock_checker.hpp"
 
 namespace strake::sim {
 namespace {
@@ -45,8 +46,11 @@ void ClientSocket::take(const Packet& packet) {
   }
   const Bytes frame = packet.frame.bytes();
   check(frame.size() <= limits::client_frame, "a client's frame is within its limit");
-  if (session_)
-    return owner_.service().on_message(*session_, decode<protocol::ClientMessage>(frame));
+  if (session_) {
+    auto message = decode<protocol::ClientMessage>(frame);
+    if (LockChecker* checker = owner_.lock_checker()) checker->on_message(session_id_, message);
+    return owner_.service().on_message(*session_, std::move(message));
+  }
   const auto hello = decode<protocol::Hello>(frame);
   session_ = owner_.service().on_open(shared_from_this(),
                                       peer_of(hello, connection_.route().name()), hello);
@@ -55,6 +59,10 @@ void ClientSocket::take(const Packet& packet) {
 
 void ClientSocket::send(const protocol::ServerFrame& frame) {
   if (closed_ || owner_.ended()) return;
+  if (const auto* welcome = std::get_if<protocol::Welcome>(&frame)) session_id_ = welcome->session;
+  const auto* message = std::get_if<protocol::ServerMessage>(&frame);
+  if (LockChecker* checker = owner_.lock_checker(); checker != nullptr && message != nullptr)
+    checker->on_message(session_id_, *message);
   connection_.send(to_client, {Packet::Kind::frame, encode(frame)});
 }
 

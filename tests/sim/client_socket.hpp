@@ -6,6 +6,8 @@
 
 namespace strake::sim {
 
+class LockChecker;
+
 // The server's end of one connection. As in a real server, one thread at a time reads it, and any
 // may send.
 class ClientSocket final : public serving::Transport,
@@ -17,6 +19,7 @@ class ClientSocket final : public serving::Transport,
     virtual ~Owner() = default;
     [[nodiscard]] virtual serving::Service& service() = 0;
     [[nodiscard]] virtual bool ended() const = 0;
+    [[nodiscard]] virtual LockChecker* lock_checker() = 0;  // It may have none.
     // Runs `body` on another thread, after the time that it takes to wake one.
     virtual void hand_over(Action body) = 0;
     // Runs it now, and counts its steps.
@@ -49,6 +52,7 @@ class ClientSocket final : public serving::Transport,
   const unsigned congestion_;
   std::deque<Packet> inbox_;  // The first is being taken.
   std::shared_ptr<serving::Session> session_;
+  std::uint64_t session_id_ = 0;
   bool paused_ = false;  // Until the service is ready for the first.
   bool closed_ = false;
 };

@@ -1,6 +1,9 @@
 #include "sim/server_process.hpp"
 
 #include "base/check.hpp"
+#include "base/steps.hpp"
+#include "sim/lock_checker.hpp"
+#include "sim/wait_checker.hpp"
 
 namespace strake::sim {
 
@@ -84,7 +87,19 @@ void ServerProcess::start_follower() {
   if (options_.follower) (follower_ = options_.follower(*this))->start();
 }
 
+void ServerProcess::check_locks(const core::Parts& core, Time now) {
+  const std::uint64_t steps = steps_taken;
+  auto breach = lock_checker_->check(core);
+  if (!breach) breach = core::WaitChecker::check(core.transactions, now);
+  steps_taken = steps;
+  if (breach) end(Exit::halted, *breach);
+}
+
 void ServerProcess::serve() {
+  if (options_.checks_locks) {
+    lock_checker_ = std::make_shared<LockChecker>();
+    options_.core.inspect = std::bind_front(&ServerProcess::check_locks, this);
+  }
   service_.emplace(options_.core, *store_, static_cast<serving::Host&>(*this), nullptr);
   set_timer(now());
 }

@@ -30,6 +30,7 @@ struct ServerOptions {
   unsigned congestion = 0;
   std::function<std::unique_ptr<Follower>(ServerProcess&)> follower;
   serving::Job::Turn turn_at_disk = serving::Job::at_once;
+  bool checks_locks = false;  // After each event in the core. A breach halts the server.
 };
 
 // Unwinds the threads of a process that has ended.
@@ -97,6 +98,7 @@ class ServerProcess : private serving::Host,
   }
   Time now() override { return machine_.now(); }
   serving::Service& service() override { return *service_; }
+  LockChecker* lock_checker() override { return lock_checker_.get(); }
   void hand_over(Action body) override { later(latency(), std::move(body)); }
 
   void later(Duration delay, Action action);
@@ -104,6 +106,7 @@ class ServerProcess : private serving::Host,
   [[nodiscard]] Duration latency() { return scheduler_.dice().scale(1us, options_.thread_latency); }
   [[nodiscard]] Duration indexing_latency();
 
+  void check_locks(const core::Parts& core, Time now);
   void write_log();
   void index();
   void tell_of_forces();
@@ -115,6 +118,7 @@ class ServerProcess : private serving::Host,
   ServerOptions options_;
   OnExit on_exit_;
   std::unique_ptr<Follower> follower_;
+  std::shared_ptr<LockChecker> lock_checker_;
   std::optional<LogDriver> driver_;
   std::optional<serving::Service> service_;
   std::vector<std::shared_ptr<ClientSocket>> sockets_;  // Closed ones too.

@@ -289,6 +289,7 @@ struct Core::State : Parts {
   void settle(Time now) {
     run_transactions(*this, now);
     answer_status(now);
+    if (settings.inspect) settings.inspect(*this, now);
   }
 
   [[nodiscard]] Session* open_session(SessionId id) const {

@@ -137,6 +137,7 @@ class LockTable {
 
  private:
   friend class Locker;
+  friend class WaitChecker;  // The simulator's.
   struct Entry;
 
   // What was added to a hold at about one time.
@@ -281,6 +282,7 @@ class Locker {
 
  private:
   friend class LockTable;
+  friend class WaitChecker;
   static constexpr std::size_t usual_holds = 24;
 
   [[nodiscard]] LockTable::Hold* hold_on(Granule granule) const {

@@ -1,6 +1,7 @@
 #pragma once
 #include <algorithm>
 #include <cstddef>
+#include <functional>
 #include <string>
 
 #include "base/time.hpp"
@@ -9,6 +10,8 @@
 namespace strake::core {
 
 using namespace std::chrono_literals;
+
+struct Parts;
 
 struct Settings {
   std::string signing_key;  // Secret, and the same in every epoch.
@@ -84,6 +87,9 @@ struct Settings {
   Duration retry_per_page = 4us;
   // New commits are refused while one has waited this long for the store.
   Duration longest_throttle = 1s;
+
+  // The simulator looks at the core with this after each event.
+  std::function<void(const Parts&, Time)> inspect{};
 
   // How long the server honours a read lease, allowing for clocks that differ in rate.
   [[nodiscard]] Duration read_lease_with_margin() const { return read_lease + read_lease / 20; }

@@ -41,6 +41,7 @@ class Timeline {
   // Of those that one wait is blamed on, the last counts.
   void blame(Obstacle obstacle) { present_ = std::move(obstacle); }
 
+  [[nodiscard]] Stage stage() const { return stage_; }
   [[nodiscard]] Duration spent(Stage stage) const {
     return spent_[static_cast<std::size_t>(stage)];
   }

@@ -87,6 +87,8 @@ class Transactions {
   [[nodiscard]] std::uint64_t overrulings() const { return overrulings_; }
 
  private:
+  friend class WaitChecker;  // The simulator's.
+
   // After more, a reader's patience is too long for it to be let past a certifier.
   static constexpr std::uint32_t quick_retries = 2;
 

@@ -12,6 +12,7 @@ void Worker::work_at_shelf(Duration begin) try {
   const Layout::Fixture fixture = dice_.pick(steps_.layout().shelf);
   if (dice_.percent(10)) return break_a_check_out();
   if (!keeper_.empty()) clear_check_outs();
+  if (shape_.crates && dice_.percent(60)) return dice_.percent(50) ? keep_crate() : drop_crate();
   if (dice_.percent(45)) return work_under_check_out(fixture);
   if (dice_.percent(15)) {
     const Claim claim = take_claim(std::array{steps_.layout().shelf.back().id});
@@ -54,6 +55,35 @@ void Worker::work_under_check_out(const Layout::Fixture& fixture) {
     return clear_check_outs();
   }
   if (dice_.percent(80)) clear_check_outs();
+}
+
+// A crate is an empty file, which one process checks out and only the others drop.
+void Worker::keep_crate() {
+  const std::string name = fmt::format("crate {}", world_.process);
+  const FileId file = database_.update([&](Transaction& txn) {
+    const std::optional<FileId> found = txn.file(name);
+    return found ? *found : txn.create_file(name);
+  });
+  keeper_ = fmt::format("keeper {:x}", dice_.next());
+  try {
+    std::ignore = database_.check_out(file, keeper_);
+  } catch (const NotFound&) {
+    return;
+  }
+  const bool exists = database_.view([&](View& view) { return view.file(name) == file; });
+  const std::vector<CheckOut> own = own_check_outs();
+  if (!exists && !own.empty() && !own[0].broken_by)
+    world_.record(Complaint{keeper_ + " has checked out a file that was dropped"});
+  clear_check_outs();
+}
+
+void Worker::drop_crate() {
+  database_.update([&](Transaction& txn) {
+    std::vector<std::string> crates;
+    for (const auto& [name, file] : txn.files(KeyRange::prefix("crate"))) crates.emplace_back(name);
+    std::erase(crates, fmt::format("crate {}", world_.process));
+    if (!crates.empty()) txn.drop_file(dice_.pick(crates));
+  });
 }
 
 void Worker::clear_check_outs() {

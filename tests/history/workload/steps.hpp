@@ -31,6 +31,7 @@ struct Shape {
   std::uint32_t indexed = 12;   // ... or uses the index,
   std::uint32_t named = 30;     // ... or goes through a name;
   std::uint32_t large = 2;      // ... and an object is large.
+  bool crates = false;  // With a shelf: processes drop the files that others are checking out.
 };
 
 // What populate() made. The database holds it too.

@@ -54,6 +54,8 @@ class Worker {
   void use_fickle_total();
   void work_at_shelf(Duration begin);
   void work_under_check_out(const Layout::Fixture& fixture);
+  void keep_crate();
+  void drop_crate();
   void clear_check_outs();
   void break_a_check_out();
   [[nodiscard]] std::vector<CheckOut> own_check_outs();

@@ -125,6 +125,7 @@ void make_trees_busy(Dice& dice, Plan& plan) {
 
 Plan draw_plan(Dice& dice, std::uint64_t seed) {
   Plan plan{.shape = draw_shape(dice)};
+  plan.server.checks_locks = true;
   vary_core(dice, plan.server.core);
   vary_store(dice, plan.server.store);
   plan.server.core.large_commit_room = plan.server.store.memory_bytes / 8;
@@ -163,6 +164,10 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
   if (calls.percent(35)) plan.shape.revisions = calls.scale(5, 50);
   if (seed >= first_seed_with_long_keys && seed % 4 == 3) strain_index(dice, plan);
   if (seed >= first_seed_with_long_keys && seed % 8 == 1) make_trees_busy(dice, plan);
+  if (seed >= first_seed_with_long_keys && seed % 16 == 6) {
+    plan.shape.shelf = calls.scale(30, 70);
+    plan.shape.crates = true;
+  }
   // The shortest round trips are a fraction of the longest, so this makes some clients far.
   Dice spare = dice;
   vary(spare, plan.server.core.longest_bar, 10us, 4ms);

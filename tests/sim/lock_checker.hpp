@@ -1,0 +1,42 @@
+#pragma once
+#include <map>
+#include <set>
+
+#include "core/parts.hpp"
+
+namespace strake::sim {
+
+// Checks, after each of the core's events, that:
+//
+// 1. Each read that the server has granted or accepted is locked, unless it has been traded.
+// 2. No such read has been overwritten by a commit in the log.
+// 3. No commit in the log adds a key that an update with no number yet has traded for.
+//
+// It learns what clients rely on from the messages alone. See wait_checker.hpp for the waiters.
+class LockChecker {
+ public:
+  void on_message(core::SessionId session, const protocol::ClientMessage& message);
+  void on_message(core::SessionId session, const protocol::ServerMessage& message);
+  // What is wrong, if anything.
+  [[nodiscard]] std::optional<std::string> check(const core::Parts& core);
+
+ private:
+  struct Reliance {
+    std::map<PageId, ObjectSet> read;
+    std::set<tree::KeyPrint> absent;
+  };
+  struct Fetch {
+    protocol::Key key = 0;
+    std::vector<ObjectSet> objects;
+  };
+  struct Client {
+    protocol::MessageNumber sent = 0;
+    std::multimap<protocol::MessageNumber, protocol::Progress> unseen;
+    std::map<protocol::MessageNumber, Fetch> unanswered;
+  };
+
+  std::map<core::SessionId, Client> clients_;
+  std::map<std::pair<core::SessionId, protocol::Key>, Reliance> updates_;
+};
+
+}  // namespace strake::sim
