@@ -6,8 +6,11 @@
 
 **Cause.** An overruled update that has only read commits as a new, empty transaction. A flag that writes set stood for "has only read", and a check-out did not set it.
 
-**Fix.** The commit itself decides: it begins afresh only if it asks nothing of the server. That includes `require_check_out`, since the check-out may be newer than the state that was read.
+**Fix.** The commit itself decides: it begins afresh only if it changes no object, file, check-out or revision.
 
-**Tests.** `CheckOutRules.AFileIsNeverBothCheckedOutAndDropped`, which tries the drop between each two messages, and `CheckOutRules.AnOverruledReaderCannotRequireOneThatBeganAfterItsState`. Both failed without the fix.
+A first version also refused one that only required a check-out. An independent test of the fix, by a model, showed that a long reader could then starve, against the promise that it reads on.
+`require_check_out` is a condition at the commit, and no read of the update's state.
 
-**Cost.** An overruled update that writes nothing, but requires a check-out, is now run again.
+**Tests.** `CheckOutRules.AFileIsNeverBothCheckedOutAndDropped`, which tries the drop between each two messages, failed without the fix. `CheckOutRules.AnOverruledReaderThatRequiresOneCommitsIfItStands` guards the other side.
+
+**Cost.** None.

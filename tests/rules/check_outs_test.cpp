@@ -72,16 +72,15 @@ TEST_F(CheckOutRules, AnAdministratorCanGiveUpThoseThatAreLost) {
 }
 
 TEST_F(CheckOutRules, AServerThatKnowsThemMendsTheirPageWithTheNextChange) {
-  const auto filler = bo.update([&](Transaction& tx) {
-    std::vector<ObjectId> made(6000);
-    for (ObjectId& id : made) id = tx.create(file, bytes_of(std::string(2000, 'x')));
-    return made;
+  // Each extent's pages compete for one share of the cache, and these leaves are in the same.
+  bo.update([&](Transaction& tx) {
+    for (int i = 0; i < 200; ++i) tx.bind(fmt::format("{:01000}", i), q);
   });
   checkpoint();
   server.options.store.memory_bytes = 64 * limits::kib;
   restart_server();
   for (int round = 0; round < 3; ++round) {  // This pushes their page out of the server's cache.
-    connect("reader").view([&](View& view) { view.prefetch(filler); });
+    connect("reader").view([](View& view) { return std::ranges::distance(view.names()); });
   }
   flip();
   client::Client tool(std::make_unique<Link>(scheduler, world.add_workstation("operator")),
@@ -145,12 +144,19 @@ TEST_F(CheckOutRules, AFileIsNeverBothCheckedOutAndDropped) {
   EXPECT_GT(counter("overrulings"), 0);
 }
 
-TEST_F(CheckOutRules, AnOverruledReaderCannotRequireOneThatBeganAfterItsState) {
-  Transaction tx = ana.begin();
-  EXPECT_EQ(get(tx, q), "0");
-  save(bo, q);
-  tx.require_check_out(ana.check_out(q));
-  EXPECT_THROW(tx.commit(), Conflict);
+TEST_F(CheckOutRules, AnOverruledReaderThatRequiresOneCommitsIfItStands) {
+  for (const bool stands : {true, false}) {
+    Transaction tx = ana.begin();
+    tx.require_check_out(number);
+    std::ignore = get(tx, q);
+    save(bo, q);
+    if (stands) {
+      EXPECT_NO_THROW(tx.commit());
+    } else {
+      bo.break_check_out(number);
+      EXPECT_THROW(tx.commit(), ClaimLost);
+    }
+  }
 }
 
 TEST_F(CheckOutRules, TheStatusListsThem) {

@@ -27,9 +27,10 @@ constexpr std::size_t parts_in_flight = 4;
 }
 
 // It names every field, so that a new one cannot be overlooked.
-bool asks_nothing(const protocol::Commit& commit) {
+bool changes_nothing(const protocol::Commit& commit) {
   const auto& [key, sequence, last_part, check_outs, revision] = commit;
-  return last_part.size() == 0 && !check_outs && !revision;
+  return last_part.size() == 0 && !revision &&
+         (!check_outs || (!check_outs->change && check_outs->dropped_files.empty()));
 }
 
 }  // namespace
@@ -163,7 +164,7 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
   protocol::Commit request{{}, id_.sequence, parts.back(), check_out_terms_, revision_change_};
   if (footprint.overruled) {
     // It has lost its locks. If it was a view after all, it commits to make its id's outcome true.
-    if (parts.size() > 1 || !asks_nothing(request)) footprint.fail(*footprint.overruled);
+    if (parts.size() > 1 || !changes_nothing(request)) footprint.fail(*footprint.overruled);
     participant_.raise_failure();
     participant_.start_afresh();
   }
