@@ -70,7 +70,7 @@ class Transaction : public View {
   // large object, and with one that also reads or writes the object.
   //
   // Throws NotFound, or Misuse if the integer runs past the end. It is commit() that throws those
-  // if the object has changed since this connection last looked, or the adds span over four pages.
+  // if the object has changed since this connection last looked.
   void add(ObjectId id, std::uint64_t offset, std::int64_t amount) &;
   // Names that are bound to the object stay bound. Throws NotFound.
   void erase(ObjectId id) &;

@@ -104,7 +104,7 @@ class View {
                                                Order order = Order::ascending) &;
 
   // The objects that differ between a revision and this view, by ascending id. Either may be the
-  // older. One that was changed and changed back is left out, unless it is large. These and their
+  // older. One that was changed and changed back is left out. These and their
   // steps throw NotFound once the revision has been dropped. In a Transaction they throw Misuse.
   [[nodiscard]] Scan<Difference> changes(const Revision& from) &;
   // The file or index may be missing from one of the two. Throws NotFound if it is from both.

@@ -181,7 +181,7 @@ TEST_F(Adds, AreNeverLeftOutOfTheirOwnScan) {
   EXPECT_THROW(std::ignore = scanner.scan(file).next(), Conflict);
 }
 
-TEST_F(Adds, ToManyPagesTakeFewRoundTripsAndOneRerunIfSomeAreLarge) {
+TEST_F(Adds, ToManyPagesLookAtEachOnceAndNeedNoRerunIfSomeAreLarge) {
   const auto make = [&](std::size_t last_sizes) {
     return other.update([&](Transaction& tx) {
       std::vector<ObjectId> made;
@@ -200,9 +200,12 @@ TEST_F(Adds, ToManyPagesTakeFewRoundTripsAndOneRerunIfSomeAreLarge) {
     });
     EXPECT_TRUE(text(other, ids.back()).starts_with(totals({7})));
   };
-  const std::uint64_t before = db.counters().round_trips;
-  add_to_all(make(2000));
-  EXPECT_LE(db.counters().round_trips - before, 5);
+  const std::vector<ObjectId> small = make(2000);  // Three to a page.
+  for (const std::uint64_t most : {101, 1}) {
+    const std::uint64_t before = db.counters().round_trips;
+    add_to_all(small);
+    EXPECT_LE(db.counters().round_trips - before, most);
+  }
   add_to_all(make(5000));
   EXPECT_EQ(runs, 3);
 }

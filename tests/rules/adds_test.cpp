@@ -1,4 +1,5 @@
 // Adds, where it matters what the server has in memory and how often the client asks it.
+#include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -89,8 +90,48 @@ TEST_F(AddRules, OneToAnIdThatNoObjectHasHadIsNotFoundHoweverManyCameBefore) {
     ids.push_back(stray);
     EXPECT_THAT([&] { add_to(ids); },
                 testing::Throws<NotFound>(testing::Property(&NotFound::object, stray)));
+    RedoBuilder unseen;
+    unseen.add_to(stray, Adds(Bytes()).with(0, 7).bytes());
+    RawClient raw(world, "editor");
+    EXPECT_EQ(cause_of(raw.ask(protocol::Commit{1, 1, unseen.finish()}, {.begun = {{.key = 1}}})),
+              protocol::Cause::not_found);
   }
   EXPECT_EQ(truth(totals[0]), std::string(2000, '0'));
+}
+
+TEST_F(AddRules, OneToALargeObjectCommitsHoweverManyCameBefore) {
+  a.write({totals[9]}, std::string(4000, '0'));
+  add_to(std::span(totals).first(10));
+  EXPECT_EQ(truth(totals[9]), '7' + std::string(3999, '0'));
+}
+
+TEST_F(AddRules, OrIfItsOwnConnectionMadeItLarge) {
+  a.db.update([&](Transaction& tx) { tx.add(totals[0], 0, 1); });
+  a.write({totals[0]}, std::string(4000, '0'));
+  Transaction tx = a.db.begin();
+  tx.add(totals[0], 0, 7);
+  tx.commit();
+  EXPECT_EQ(truth(totals[0]), '7' + std::string(3999, '0'));
+}
+
+TEST_F(AddRules, OneToAnObjectThatIsCreatedOnlyLaterIsNotFound) {
+  const auto too_soon = [&](Transaction& tx) {
+    for (const ObjectId id : std::span(totals).first(10)) tx.add(id, 0, 7);
+    const ObjectId later = tx.reserve(file, 8);
+    tx.add(later, 0, 7);
+    tx.create_at(later, bytes_of("00000000"));
+  };
+  EXPECT_THROW(b.db.update(too_soon), NotFound);
+}
+
+TEST_F(AddRules, OneToAnErasedObjectOfADroppedFileIsNotFound) {
+  b.db.update([&](Transaction& tx) { tx.add(totals[5], 0, 7); });
+  a.db.update([&](Transaction& tx) { tx.erase(totals[5]); });
+  const auto too_late = [&](Transaction& tx) {
+    tx.drop_file("p");
+    tx.add(totals[5], 0, 7);
+  };
+  EXPECT_THROW(b.db.update(too_late), NotFound);
 }
 
 }  // namespace

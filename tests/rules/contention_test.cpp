@@ -64,6 +64,48 @@ TEST_F(Crowds, H19OnOneAssemblyDoNotCollapseIntoReruns) {
   EXPECT_LT(additions, adders * 5);
 }
 
+// Any two that run together deadlock, and each time over another object.
+class CrowdsOfScanners : public Crowds {
+ protected:
+  static constexpr int size = 150;
+
+  // Gives how many runs it took for each to commit once.
+  int runs_of(const std::function<void(Transaction&, int run)>& body) {
+    std::deque<Actor> crowd;
+    for (int i = 0; i < size; ++i) crowd.emplace_back(world, std::to_string(i));
+    int runs = 0;
+    const Duration together = now() + size * moment;
+    std::deque<Pending<void>> updates;
+    for (Actor& actor : crowd) {
+      updates.push_back(actor.start([&] {
+        pass(together - now());
+        actor.db.update([&](Transaction& txn) { body(txn, runs++); });
+      }));
+    }
+    for (auto& update : updates) update.get();
+    return runs;
+  }
+};
+
+TEST_F(CrowdsOfScanners, ThatAppendToAnIndexTakeTurns) {
+  const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("log"); });
+  const auto append = [&](Transaction& txn, int run) {
+    std::ignore = txn.scan(index, {}, Order::descending).next();
+    pass(5ms);
+    txn.bind(index, fmt::format("{:0200}", run), p);
+  };
+  EXPECT_LT(runs_of(append), 4 * size);
+}
+
+TEST_F(CrowdsOfScanners, ThatCreateInAFileTakeTurns) {
+  const auto create = [&](Transaction& txn, int /*run*/) {
+    std::ignore = txn.scan(file).next();
+    pass(5ms);
+    txn.create(file, bytes_of("part"));
+  };
+  EXPECT_LT(runs_of(create), 4 * size);
+}
+
 TEST_F(Crowds, E30PastAnObjectsCapacityStillGetItsThroughput) {
   constexpr Duration round_trip = 40ms;
   Workstation& station = world.add_workstation("far");

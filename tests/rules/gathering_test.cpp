@@ -179,6 +179,17 @@ TEST_F(Gathering, SoAreThePagesThatUpkeepLooksAt) {
   for (const PageReply& page : reply.upkeep) looked_at += page.size;
   EXPECT_GT(looked_at, 0U);
   EXPECT_LT(looked_at, 17 * limits::mib);
+
+  for (const bool on_disk : {false, true}) {  // And those that it names.
+    if (on_disk) restart_after([] {});
+    const protocol::Pages named =
+        pages_of({.bulk = true, .pages = std::vector(limits::pages_per_fetch, absent)});
+    looked_at = 0;
+    for (const PageReply& page : named.pages) looked_at += page.size;
+    EXPECT_GT(looked_at, 0U);
+    EXPECT_LT(looked_at, 17 * limits::mib);
+    EXPECT_EQ(named.pages.back().standing, Standing::withheld);
+  }
 }
 
 TEST_F(Gathering, ADamagedPageIsLeftOutOfWhatIsReached) {

@@ -1,4 +1,5 @@
 // Revisions and revert, through the public calls.
+#include "model/bucket.hpp"
 #include "model/revision.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
@@ -280,6 +281,38 @@ TEST_F(RevisionRules, RevertIsAWriteToCheckOutsAndRoles) {
   std::ignore = Actor(world, "editor").db.check_out(file);
   EXPECT_THROW(revert(issued), Claimed);
   EXPECT_EQ(truth(p), "1");
+}
+
+TEST_F(RevisionRules, ALargeObjectThatWasChangedBackIsLeftOut) {
+  for (const std::size_t size : {3 * limits::kib, 200 * limits::kib, 5 * limits::mib}) {
+    const std::string text(size, 'a');
+    const ObjectId id = create(text);
+    const Revision revision = a.db.create_revision(std::to_string(size));
+    a.write({id}, text.substr(1) + 'b');
+    EXPECT_EQ(changes_since(revision).size(), 1);
+    a.write({id}, text);
+    EXPECT_EQ(changes_since(revision).size(), 0);
+    a.write({id}, "small");  // It will have other chunks.
+    a.write({id}, text);
+    EXPECT_EQ(changes_since(revision).size(), 0);
+    a.write({id}, text.substr(1) + 'b');
+    EXPECT_EQ(changes_since(revision).size(), 1);
+  }
+}
+
+TEST_F(RevisionRules, AnotherTreesKeyIsLeftOutThoughItsHashFits) {
+  const std::string key = "TQPZLXC@";
+  constexpr PageId of_names = 2;
+  constexpr PageId of_indexes = 8;
+  ASSERT_EQ(tree::bucket_serial(of_names, key), tree::bucket_serial(of_indexes, key));
+  const Revision revision = a.db.create_revision("A");
+  const auto changed_names = [&] {
+    return c.db.view([&](View& view) { return all(view.changed_names(revision)); });
+  };
+  a.db.update([&](Transaction& tx) { tx.create_index(key); });
+  EXPECT_EQ(changed_names().size(), 0);
+  a.db.update([&](Transaction& tx) { tx.bind(key, p); });
+  EXPECT_THAT(changed_names(), testing::ElementsAre(testing::Field(&KeyDifference::after, p)));
 }
 
 }  // namespace

@@ -109,6 +109,7 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
     if (!state.dropped.empty()) state.work.check_out_terms().dropped_files = state.dropped;
     // One that was begun by hand may have been passed into another's function since.
     if (!managed_) state.work.participant().enclose(false);
+    state.work.lift_limit();  // Its keys have been counted, but not the splits that they need.
     state.editor.place(state.work);
     if (!state.published.empty()) unlist_published(state);
     tasks = state.editor.tasks();

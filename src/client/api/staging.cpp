@@ -60,7 +60,7 @@ void sweep(const ClientPointer& client) {
     history = attempt->open().work.participant().history();
     tree::Cursor cursor({attempt->open().work, roots::uploads}, {}, std::nullopt);
     while (const tree::Item* item = cursor.next()) {
-      if (item->key.size() != sizeof(ObjectId)) tree::damaged();
+      if (item->key.size() != sizeof(ObjectId)) tree::damaged("an upload's key is not an id");
       records.push_back(load<ObjectId>(bytes_of(item->key).data()));
     }
   });

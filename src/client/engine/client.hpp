@@ -238,8 +238,6 @@ class Client final : private Link::Listener {
   protocol::Key last_key_ STRAKE_GUARDED_BY(client_mutex) = 0;
   // Of small objects that it has added to.
   HashMap<ObjectId, std::size_t> sizes_for_adding_ STRAKE_GUARDED_BY(client_mutex);
-  // From then on, it looks at each object before its first add.
-  bool an_add_missed_ STRAKE_GUARDED_BY(client_mutex) = false;
   ClaimedObjects claimed_ STRAKE_GUARDED_BY(client_mutex);
   // Only then are the program's reads noted, which takes the mutex.
   std::atomic<bool> has_lost_claims_ = false;

@@ -59,6 +59,9 @@ struct Footprint {
   std::vector<ObjectId> undisclosed_adoptions;
   // Reserved ids that it has found free, with no lock, because it had heard of no adoption (S7).
   HashMap<PageId, ObjectSet> presumed_free;
+  // No object has these ids. They stand for the tree and the file that it last scanned.
+  ObjectId scanned_tree{};
+  ObjectId scanned_file{};
   Absences absences;
   std::vector<protocol::Trade> undisclosed_trades;
   std::span<const protocol::PageRequest> fetching;  // Locks that `holds` is yet to show.

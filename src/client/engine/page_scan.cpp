@@ -9,7 +9,8 @@ namespace {
 protocol::PageList list_pages(Participant& participant, FileId file) {
   for (Participant::Lock lock = participant.lock();;) {
     participant.raise_failure();
-    const Footprint& footprint = participant.footprint();
+    Footprint& footprint = participant.footprint();
+    footprint.scanned_file = object_id(~(static_cast<PageId>(file) * extent_pages), 0);
     const bool locking = footprint.locking;
     const auto call = participant.ask(protocol::ListPages{footprint.key, file});
     protocol::Reply& reply = participant.await(lock, *call);

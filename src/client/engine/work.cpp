@@ -192,6 +192,7 @@ void Work::write(PageId page, WriteSet::Write write) {
   const ObjectId id = object_id(page, write.serial);
   const Lock lock = participant_.lock();
   std::ignore = writable();
+  if (!write.adds && !client_.sizes_for_adding_.empty()) client_.sizes_for_adding_.erase(id);
   const std::optional<Object> committed = reader_.locked(id);
   const bool first = writes_.set(page, std::move(write), committed);
   participant_.footprint().wrote = true;

@@ -130,6 +130,7 @@ class Work {
   // As in WriteSet.
   void set_aside(std::size_t bytes) { writes_.set_aside(bytes); }
   void give_back(std::size_t bytes) { writes_.give_back(bytes); }
+  void lift_limit() { writes_.lift_limit(); }
   // For a write that is put off: it counts as a writer from now on. Throws as a write would.
   void intend_to_write();
   void use_what_is_set_aside() { writes_.use_what_is_set_aside(); }
@@ -173,7 +174,8 @@ class Work {
   CommitNumber commit(std::optional<ClaimedObjects::Moment> began = std::nullopt);
   // Throws unless the transaction may still write.
   void check_writable();
-  // The object that it failed over, if it had written that.
+  // The object that it failed over, if it had written that, or what stands for the scan that it
+  // failed over.
   [[nodiscard]] std::optional<ObjectId> lost_write();
   // Empty unless it has lost a conflict, and was brief.
   [[nodiscard]] Reservation next_reservation() noexcept;

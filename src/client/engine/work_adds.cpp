@@ -6,9 +6,6 @@ namespace strake::client {
 namespace {
 
 constexpr std::size_t most_sizes_remembered = 65536;
-// Each look may be a round trip. Past this many pages, a transaction leaves the check to its
-// commit.
-constexpr std::size_t most_pages_looked_at = 4;
 
 }  // namespace
 
@@ -42,8 +39,6 @@ std::size_t Work::size_for_adding(ObjectId id) {
   std::ignore = writable();
   if (client_.claimed_.knows(id)) return 0;  // A claim keeps a digest, and so needs the sum.
   if (const std::size_t* size = find_in(sizes, id)) return *size;
-  if (pages_added_to_.size() >= most_pages_looked_at && !client_.an_add_missed_)
-    return limits::page;
   lock.unlock();
   const std::optional<Object> object = peek(id);
   if (!object || object->kind != Kind::plain) return 0;
@@ -103,7 +98,6 @@ void Work::check_adds(std::span<const Redo> parts) {
 void Work::doubt_sizes(const protocol::Failure& failure) {
   const WriteSet::Write* write = writes_.find(failure.object);
   if (write == nullptr || !write->adds) return;
-  client_.an_add_missed_ = true;
   boost::unordered::erase_if(client_.sizes_for_adding_, [&](const auto& known) {
     return pages_added_to_.contains(page_of(known.first));
   });

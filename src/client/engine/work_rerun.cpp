@@ -31,11 +31,17 @@ void Work::take_reservation() {
 }
 
 std::optional<ObjectId> Work::lost_write() {
-  if (writes_.empty()) return std::nullopt;
+  if (is_view()) return std::nullopt;
   const Lock lock = participant_.lock();
-  const auto& failure = participant_.footprint().failure;
-  return failure && writes_.find(failure->object) != nullptr ? std::optional(failure->object)
-                                                             : std::nullopt;
+  const Footprint& footprint = participant_.footprint();
+  if (!footprint.failure) return std::nullopt;
+  const ObjectId lost = footprint.failure->object;
+  // Updates that write into what they have scanned meet over another object each time.
+  const Footprint::Hold* hold = find_in(footprint.holds, page_of(lost));
+  const bool in_whole_leaf = hold != nullptr && hold->locked.is_all();
+  if (in_whole_leaf && footprint.scanned_tree != ObjectId{}) return footprint.scanned_tree;
+  if (lost == ObjectId{} && footprint.scanned_file != ObjectId{}) return footprint.scanned_file;
+  return writes_.find(lost) != nullptr ? std::optional(lost) : std::nullopt;
 }
 
 Reservation Work::next_reservation() noexcept try {

@@ -111,7 +111,9 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
   auto& [writes, growth, is_private, cleared, emptied] = pages_[page];
   undo_.push_back(
       {object_id(page, write.serial), growth, std::exchange(redo_bytes_, total), cleared, emptied});
-  if (!write.adds) {
+  if (write.adds) {
+    emptied = false;  // No add may follow a clear.
+  } else {
     growth += footprint(write.object()) -
               footprint(earlier != nullptr && !earlier->adds ? earlier->object() : committed);
   }
@@ -129,6 +131,8 @@ bool WriteSet::exempt(std::size_t bytes) {
   exempt_ += bytes;
   return true;
 }
+
+void WriteSet::lift_limit() { exempt_ = limits::upload_tails; }
 
 void WriteSet::set_aside(std::size_t bytes) {
   check_limit(redo_bytes_ + bytes);

@@ -52,6 +52,8 @@ class WriteSet {
   bool set(PageId page, Write write, const std::optional<Object>& committed);
   // Raises the limit by `bytes`, unless that takes it past what the server allows for uploads.
   [[nodiscard]] bool exempt(std::size_t bytes);
+  // Raises it to all that the server allows.
+  void lift_limit();
   // Keeps part of the limit for its last writes. Throws LimitExceeded, changing nothing.
   void set_aside(std::size_t bytes);
   void give_back(std::size_t bytes) { set_aside_ -= bytes; }

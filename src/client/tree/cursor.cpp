@@ -36,6 +36,8 @@ Cursor::Cursor(Tree tree, Key from, std::optional<std::string> before, Order ord
       order_(order),
       from_(from),
       before_(before ? std::move(*before) : beyond_all_keys()) {
+  // No other thread looks at it.
+  tree.work().participant().footprint().scanned_tree = object_id(tree.root(), existence_serial);
   load();
 }
 

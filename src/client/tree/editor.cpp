@@ -1,5 +1,6 @@
 #include "tree/editor.hpp"
 
+#include <fmt/core.h>
 #include <strake/limits.hpp>
 
 #include "model/limits.hpp"
@@ -128,7 +129,10 @@ void Editor::place(const Tree& tree, const Bounds& bounds) {
     const std::string key(items[done].key);  // It outlives its place in the draft.
     const Item item{key, items[done].value};
     const Tree::Spot spot = tree.locate(item.key, Tree::Intent::place);
-    if (spot.value) damaged();  // It has been locked as absent ever since it was added.
+    if (spot.value) {
+      damaged(fmt::format("leaf {} of root {} has a key that was locked as absent",
+                          page_of(spot.bucket.id()), tree.root()));
+    }
     draft_.set(tree, item.key, std::nullopt);  // First, or it would count twice against the limit.
     put(tree, spot, item, room_made);
   }

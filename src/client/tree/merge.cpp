@@ -2,6 +2,8 @@
 
 #include <variant>
 
+#include <fmt/core.h>
+
 #include "tree/reshape.hpp"
 
 namespace strake::tree {
@@ -49,7 +51,7 @@ bool stands_alone(const Leaf& leaf, const Page& page) {
 
 Leaf leaf_at(Work& work, PageId page) {
   const auto leaf = Leaf::parse(page, work.find_for_update(object_id(page, header_serial)));
-  if (!leaf) damaged();
+  if (!leaf) damaged(fmt::format("leaf {}, which is to be merged, has no header", page));
   return *leaf;
 }
 
@@ -102,7 +104,7 @@ void merge_branches(const Tree& tree, const Branch& parent, std::size_t giver, s
   std::vector<Branch::Child> children;
   for (const std::size_t index : {std::min(giver, taker), std::max(giver, taker)}) {
     const auto node = tree.work().find_for_update(object_id(parent.page(index), branch_serial));
-    if (!node) damaged();
+    if (!node) damaged(fmt::format("page {} lacks the branch to be merged", parent.page(index)));
     std::ranges::copy(Branch(node->bytes).children(), std::back_inserter(children));
   }
   save_branch(tree, parent.page(taker), parent.level() - 1, children);

@@ -21,6 +21,10 @@ bool is_child(const std::optional<Branch>& lower, const Branch& upper) {
   return lower && lower->level() + 1 == upper.level();
 }
 
+[[noreturn]] void not_a_child(PageId page, PageId parent) {
+  damaged(fmt::format("page {} lacks the branch that page {} leads to", page, parent));
+}
+
 Aim aim_for(Tree::Intent intent) {
   return intent == Tree::Intent::lookup ? Aim::lookup : Aim::lock;
 }
@@ -55,7 +59,7 @@ void Tree::destroy(PageId page, const Branch& branch) const {
   for (const Branch::Child& child : branch.children()) {
     if (branch.level() > 1) {
       const auto lower = this->branch(child.page, &Work::find);
-      if (!is_child(lower, branch)) damaged();
+      if (!is_child(lower, branch)) not_a_child(child.page, page);
       destroy(child.page, lower.value());
       continue;
     }
@@ -180,8 +184,10 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
     if (const auto hinted = confirm(hint)) return *hinted;
   }
   std::ignore = root_branch(&Work::find);
-  if (const auto exact = confirm(descend(key, &Work::find))) return *exact;
-  damaged();
+  const std::optional<PageId> page = descend(key, &Work::find);
+  if (const auto exact = confirm(page)) return *exact;
+  damaged(page ? fmt::format("root {} leads to leaf {}, which does not cover the key", root_, *page)
+               : fmt::format("a branch below root {} is missing", root_));
 }
 
 std::optional<PageId> Tree::likely_leaf(Key key) const {
@@ -287,7 +293,7 @@ std::vector<Tree::Step> Tree::path(Key key) const {
     const Branch upper = steps.back().branch;
     const PageId page = upper.child_for(key);
     const auto lower = branch(page, read_at(upper.level() - 1));
-    if (!is_child(lower, upper)) damaged();
+    if (!is_child(lower, upper)) not_a_child(page, steps.back().page);
     steps.push_back({page, lower.value()});
   }
   return steps;

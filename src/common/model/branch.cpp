@@ -40,15 +40,17 @@ Branch initial_root(PageId root) {
 
 }  // namespace
 
-void damaged() {
-  throw Corrupt("a node of an index is damaged, or is in a newer format than this library reads");
+void damaged(std::string_view what_was_seen) {
+  throw Corrupt("a node of an index is damaged, or is in a newer format than this library reads: " +
+                std::string(what_was_seen));
 }
 
 Branch::Branch(Bytes bytes) {
-  if (bytes.size() < sizeof header_) damaged();
+  if (bytes.size() < sizeof header_) damaged("a branch has no header");
   header_ = load<Header>(bytes.data());
   const std::size_t fixed = sizeof header_ + (count() * fixed_per_child);
-  if (header_.format != format || level() == 0 || count() == 0 || bytes.size() < fixed) damaged();
+  if (header_.format != format || level() == 0 || count() == 0 || bytes.size() < fixed)
+    damaged("a branch's header is not valid");
   heads_ = bytes.data() + sizeof header_;
   keys_ = text_of(bytes.subspan(fixed));
 }
@@ -92,7 +94,7 @@ std::uint32_t Branch::end(std::size_t index) const {
 
 Key Branch::low(std::size_t index) const {
   const std::uint32_t begin = index == 0 ? 0 : end(index - 1);
-  if (begin > end(index) || end(index) > keys_.size()) damaged();
+  if (begin > end(index) || end(index) > keys_.size()) damaged("a key lies outside its branch");
   return keys_.substr(begin, end(index) - begin);
 }
 

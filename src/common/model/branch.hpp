@@ -22,7 +22,7 @@ inline constexpr std::size_t thin_node = limits::page / 4;
 // No tree is so deep. A damaged one might lead in a circle.
 inline constexpr unsigned most_levels = 32;
 
-[[noreturn]] void damaged();  // Throws Corrupt.
+[[noreturn]] void damaged(std::string_view what_was_seen);  // Throws Corrupt.
 
 // A node's children, searched as they lie.
 //

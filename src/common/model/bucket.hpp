@@ -21,9 +21,9 @@ using KeyPrint = std::uint64_t;
 template <class Number>
 std::pair<Number, Key> take(Bytes& from) {
   constexpr std::size_t fixed = sizeof(Number) + sizeof(KeyLength);
-  if (from.size() < fixed) damaged();
+  if (from.size() < fixed) damaged("an item or header of a leaf is cut short");
   const auto length = load<KeyLength>(from.data() + sizeof(Number));
-  if (from.size() - fixed < length) damaged();
+  if (from.size() - fixed < length) damaged("a key in a leaf is cut short");
   const std::pair taken(load<Number>(from.data()), text_of(from.subspan(fixed, length)));
   from = from.subspan(fixed + length);
   return taken;

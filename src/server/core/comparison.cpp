@@ -2,6 +2,7 @@
 
 #include <strake/errors.hpp>
 
+#include "core/large_objects.hpp"
 #include "model/bucket.hpp"
 #include "model/remnant.hpp"
 
@@ -10,11 +11,12 @@ namespace {
 
 constexpr std::size_t pages_per_comparison = 64;
 constexpr std::size_t most_compared_bytes = 32 * limits::mib;
+constexpr std::size_t most_bytes_at_once = 4 * limits::mib;
 
 using Stored = std::optional<Object>;
 
-// Calls `each(serial, before, after)` for the objects that differ. A large object's stub changes
-// whenever its chunks do.
+// Calls `each(serial, before, after)` for the objects that differ as they are stored. A large
+// object's stub changes whenever its chunks do.
 template <class Each>
 void for_each_difference(const Page& from, const Page& to, Each each) {
   std::size_t i = 0;
@@ -36,16 +38,35 @@ void for_each_difference(const Page& from, const Page& to, Each each) {
   }
 }
 
+// Whether the key's leaf is that page, or has it as its donor.
+bool leads_to(Store& store, const Snapshot& state, PageId root, tree::Key key, PageId wanted) {
+  PageId id = root;
+  for (unsigned level = 0; level <= tree::most_levels; ++level) {
+    if (id == wanted) return level > 0;
+    const Page node = store.read(id, state, /*bulk=*/false);
+    const auto branch = tree::branch_in(id, node.find(tree::branch_serial));
+    if (!branch) {
+      const auto header = node.find(tree::header_serial);
+      return header && tree::LeafHeader::parse(header->bytes).donor == wanted;
+    }
+    id = branch->child_for(key);
+  }
+  return false;
+}
+
 // No page names its tree. But its keys lie under their hashes, which are seeded with the root.
-bool has_keys_of(PageId root, const Page& page) {
+// Those of a few keys may fit by chance.
+bool has_keys_of(Store& store, const Snapshot& state, PageId root, PageId id, const Page& page) {
   constexpr std::size_t enough = 4;
   const std::size_t first = page.lower_bound(tree::first_bucket_serial);
-  for (std::size_t index = first; index < std::min(page.count(), first + enough); ++index) {
+  const std::size_t count = std::min(page.count() - first, enough);
+  tree::Key key;
+  for (std::size_t index = first; index < first + count; ++index) {
     Bytes bucket = page[index].bytes;
-    const tree::Key key = tree::take<tree::Value>(bucket).second;
+    key = tree::take<tree::Value>(bucket).second;
     if (tree::bucket_serial(root, key) != page[index].serial) return false;
   }
-  return true;
+  return count == 0 || count == enough || leads_to(store, state, root, key, id);
 }
 
 class Comparer {
@@ -68,6 +89,14 @@ class Comparer {
   }
 
  private:
+  // If not, the next reply begins with the first page that it had no room for.
+  bool has_room_for(PageId page) {
+    if (!damage_ && told_bytes_ < limits::reply_bytes && read_bytes_ < most_compared_bytes)
+      return true;
+    found_.next = std::min(page, found_.next.value_or(page));
+    return false;
+  }
+
   // Says whether the reply has room for more.
   bool visit(PageRun pages, FileId file) {
     const auto* listing = std::get_if<protocol::Compare::Pages>(&job_.what);
@@ -75,10 +104,7 @@ class Comparer {
     const CommitNumber since = listing != nullptr ? listing->since : earlier.commit();
     for (PageId page = pages.first; page - pages.first < pages.count; ++page) {
       if (store_.head(page) <= since || store_.version(page, later) <= since) continue;
-      if (damage_ || told_bytes_ >= limits::reply_bytes || read_bytes_ >= most_compared_bytes) {
-        found_.next = page;
-        return false;
-      }
+      if (!has_room_for(page)) return false;
       if (listing != nullptr) {
         found_.pages.push_back(page);
         told_bytes_ += sizeof page;
@@ -92,27 +118,43 @@ class Comparer {
   }
 
   void compare_waiting() {
-    const std::vector<Page> from = store_.read(waiting_, job_.from, /*bulk=*/true);
-    const std::vector<Page> to = store_.read(waiting_, job_.to, /*bulk=*/true);
+    for (std::size_t done = 0; done < waiting_.size() && has_room_for(waiting_[done]);) {
+      auto some = std::span(waiting_).subspan(done);
+      for (const Snapshot* state : {&job_.from, &job_.to})
+        some = some.first(store_.fitting(some, *state, most_bytes_at_once));
+      compare_pages(some, std::span(files_).subspan(done));
+      done += some.size();
+    }
+    waiting_.clear();
+    files_.clear();
+  }
+
+  void compare_pages(std::span<const PageId> ids, std::span<const FileId> files) {
+    const std::vector<Page> from = store_.read(ids, job_.from, /*bulk=*/true);
+    const std::vector<Page> to = store_.read(ids, job_.to, /*bulk=*/true);
     const auto* keys = std::get_if<protocol::Compare::Keys>(&job_.what);
-    for (std::size_t i = 0; i < waiting_.size(); ++i) {
+    for (std::size_t i = 0; i < ids.size(); ++i) {
+      if (!has_room_for(ids[i])) break;
       if (const auto left = Remnant::of(from[i].whole() ? to[i] : from[i])) {
         damage_ = left->loss.cause;
         break;
       }
       read_bytes_ += from[i].size() + to[i].size();
       if (keys == nullptr) {
-        compare_objects(waiting_[i], files_[i], from[i], to[i]);
-      } else if (has_keys_of(keys->root, from[i]) && has_keys_of(keys->root, to[i])) {
+        compare_objects(ids[i], files[i], from[i], to[i]);
+      } else if (has_keys_of(store_, job_.from, keys->root, ids[i], from[i]) &&
+                 has_keys_of(store_, job_.to, keys->root, ids[i], to[i])) {
         for_each_difference(from[i], to[i], std::bind_front(&Comparer::compare_buckets, this));
       }
     }
-    waiting_.clear();
-    files_.clear();
   }
 
   void compare_objects(PageId page, FileId file, const Page& from, const Page& to) {
     for_each_difference(from, to, [&](Serial serial, const Stored& before, const Stored& after) {
+      if (before && after &&
+          have_same_chunks(store_, {job_.from, *before}, {job_.to, *after}, read_bytes_)) {
+        return;
+      }
       using enum Difference::Kind;
       const Difference::Kind if_there_before = after ? changed : erased;
       found_.objects.push_back({object_id(page, serial), file, before ? if_there_before : created});

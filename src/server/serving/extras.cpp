@@ -38,7 +38,8 @@ bool Extras::load_from_memory(PageId page) {
 // A few at a time, since a page may be large.
 void Extras::load_from_disk(std::span<const PageId> pages) {
   while (!pages.empty() && bytes_read_ < most_bytes_read) {
-    const auto some = pages.first(std::min(pages.size(), limits::pages_per_fetch));
+    const auto some =
+        source_.first_batch(pages.first(std::min(pages.size(), limits::pages_per_fetch)));
     read(some);
     pages = pages.subspan(some.size());
   }

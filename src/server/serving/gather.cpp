@@ -13,9 +13,6 @@ using protocol::PageReply;
 using protocol::PageRequest;
 
 constexpr std::size_t most_upkeep_bytes = 256 * limits::kib;
-// Of the images that upkeep looks at. Each may have to be built, and is kept until the reply is
-// made.
-constexpr std::size_t most_upkeep_image_bytes = 2 * limits::upkeep_per_fetch * limits::page;
 
 // One page that a fetch names.
 struct Item {
@@ -104,16 +101,14 @@ bool find_images(PageSource& source, bool bulk, Items& items) {
   Room room;
   SmallVector<Item*, 8> waiting;
   std::vector<PageId> on_disk;
-  std::size_t upkeep_image_bytes = 0;
   source.warm(items, [](const Item& item) { return item.request.page; });
   for (Item& item : items) {
     assess(source, bulk, item);
     if (item.to_send.empty() || !room.is_left_for(item)) continue;
-    if (item.upkeep && upkeep_image_bytes >= most_upkeep_image_bytes) continue;
+    if (source.kept_bytes() >= PageSource::most_image_bytes) continue;
     item.image = source.find(item.request.page);
     if (item.image != nullptr) {
       room.take(item, choose_objects(item));
-      if (item.upkeep) upkeep_image_bytes += item.image->size();
     } else if (!item.upkeep) {
       if (!source.may_wait()) return false;
       waiting.push_back(&item);
@@ -121,7 +116,7 @@ bool find_images(PageSource& source, bool bulk, Items& items) {
     }
   }
   if (on_disk.empty()) return true;
-  for (auto next = waiting.begin(); const Page* image : source.read(on_disk)) {
+  for (auto next = waiting.begin(); const Page* image : source.read(source.first_batch(on_disk))) {
     Item& item = **next++;
     item.image = image;
     choose_objects(item);

@@ -2,6 +2,7 @@
 #include <forward_list>
 
 #include "base/containers.hpp"
+#include "model/limits.hpp"
 #include "serving/disk_access.hpp"
 #include "store/store.hpp"
 
@@ -10,6 +11,9 @@ namespace strake::serving {
 // The pages of one state, for one reply. What it gives stays valid for as long as it lives.
 class PageSource {
  public:
+  // Each image may have to be built, and is kept until the reply is made.
+  static constexpr std::size_t most_image_bytes = 2 * limits::upkeep_per_fetch * limits::page;
+
   // With no `disk`, it may not wait.
   PageSource(Store& store, const Snapshot& state, bool bulk, DiskAccess* disk)
       : store_(store), state_(state), bulk_(bulk), disk_(disk) {}
@@ -31,6 +35,11 @@ class PageSource {
   }
   // Null if it is only on the disk. What is in memory is never a remnant.
   [[nodiscard]] const Page* find(PageId page);
+  [[nodiscard]] std::size_t kept_bytes() const { return kept_bytes_; }
+  // The first few, which may be read together.
+  [[nodiscard]] std::span<const PageId> first_batch(std::span<const PageId> pages) const {
+    return pages.first(store_.fitting(pages, state_, most_image_bytes));
+  }
   // Only if it may wait. Throws an Error if one cannot be read.
   [[nodiscard]] std::vector<const Page*> read(std::span<const PageId> pages);
 

@@ -264,6 +264,9 @@ class Store {
   // where read would wait.
   [[nodiscard]] std::vector<Page> read(std::span<const PageId> pages, const Snapshot& state,
                                        bool bulk);
+  // How many of the pages, from the first, take about `bytes` to read. At least one. No I/O.
+  [[nodiscard]] std::size_t fitting(std::span<const PageId> pages, const Snapshot& state,
+                                    std::size_t bytes);
   [[nodiscard]] Page read(PageId page, const Snapshot& state, bool bulk) {
     return read({&page, 1}, state, bulk).front();
   }

@@ -52,6 +52,11 @@ std::vector<Page> Store::read(std::span<const PageId> pages, const Snapshot& sta
   return state_->contents.builder.read(pages, state, bulk);
 }
 
+std::size_t Store::fitting(std::span<const PageId> pages, const Snapshot& state,
+                           std::size_t bytes) {
+  return state_->contents.builder.fitting(pages, state, bytes);
+}
+
 std::optional<Page> Store::try_read(PageId page, const Snapshot& state, bool bulk) {
   return state_->contents.builder.try_read(page, state, bulk);
 }

@@ -164,7 +164,7 @@ std::vector<TreeRepairer::Node> TreeRepairer::nodes_of(const Node& piece) const 
   for (std::size_t i = 0; i < nodes.size() && nodes[i].level > 0; ++i) {
     const Page page = salvage_view_.page(nodes[i].page);
     const auto branch = branch_in(page);
-    if (!branch) tree::damaged();
+    if (!branch) tree::damaged("a piece that was to be kept lacks a branch");
     for (const auto& child : branch->children()) nodes.push_back({child.page, branch->level() - 1});
   }
   return nodes;

@@ -67,6 +67,18 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
   return pages;
 }
 
+std::size_t PageBuilder::fitting(std::span<const PageId> ids, const Snapshot& state,
+                                 std::size_t bytes) {
+  if (ids.size() <= 1) return ids.size();
+  std::size_t count = 0;
+  for (std::size_t needed = 0; count < ids.size() && needed <= bytes; ++count) {
+    const Recipe recipe = recipe_in(state, ids[count], Use::no);
+    needed += recipe.start ? recipe.start->size() : recipe.source.location.size();
+    for (const Change& change : recipe.changes) needed += change.place.size;
+  }
+  return count;
+}
+
 PageCopy::Result PageBuilder::rescue(const PageVersion& version, Page& page) {
   if (page.whole()) return PageCopy::Result::whole;
   if (!rescue_) return PageCopy::Result::damaged;

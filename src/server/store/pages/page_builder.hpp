@@ -24,6 +24,8 @@ class PageBuilder {
   // As in Store.
   [[nodiscard]] std::vector<Page> read(std::span<const PageId> ids, const Snapshot& state,
                                        bool bulk);
+  [[nodiscard]] std::size_t fitting(std::span<const PageId> ids, const Snapshot& state,
+                                    std::size_t bytes);
   [[nodiscard]] std::optional<Page> try_read(PageId id, const Snapshot& state, bool bulk);
   // Leaves out the versions that have been dropped meanwhile, or folded past and left in the log.
   [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes, Retry retry = Retry::yes);

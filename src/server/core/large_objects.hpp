@@ -1,0 +1,16 @@
+#pragma once
+#include "store/store.hpp"
+
+namespace strake::core {
+
+struct ObjectVersion {
+  const Snapshot& state;
+  Object object;
+};
+
+// Whether both are large objects, and have the same bytes. Not if either is damaged. It may wait
+// for the disk, and adds to `read_bytes`.
+[[nodiscard]] bool have_same_chunks(Store& store, const ObjectVersion& one,
+                                    const ObjectVersion& other, std::size_t& read_bytes);
+
+}  // namespace strake::core
