@@ -20,10 +20,10 @@ bool does_without(const Report& first, const Report& other) {
   return first.membership.stage == Stage::alone && other.awaits_first_copy();
 }
 
-// The greatest is the one to found.
+// The greatest is the one to found. Equals take turns, since a founder needs its own voter to work.
 auto claim_to_found(const Report* report) {
   return std::tuple(has_open_store(report->role), report->rank, report->membership.doubt.empty(),
-                    report->membership.name);
+                    ~report->failed_foundings, report->membership.name);
 }
 
 }  // namespace
@@ -66,12 +66,16 @@ void Foundings::advance(const Report& self, Time now) {
     vouched_ = false;
   }
 
+  if (parts_.has_read_register()) failures_ = 0;
   const std::optional<Proposal> wanted = called_for(self, now);
   if (wanted && parts_.has_read_register()) return withdraw("the cluster cannot go on", now);
   if (accept_any(self, now)) return;
   if (proposal_) {
     if (is_alive(*proposal_, wanted, now)) return carry_on(self, now);
-    if (proposal_->founder == parts_.name()) return withdraw("its founding has failed", now);
+    if (proposal_->founder == parts_.name()) {
+      if (proposal_->step == Step::confirmed) ++failures_;
+      return withdraw("its founding has failed", now);
+    }
   }
   if (wanted) return propose(*wanted, self, now);
   // As one of two voters, it would take the quorum with it if it stopped.

@@ -26,6 +26,7 @@ class Foundings {
   void advance(const Report& self, Time now);
   void vouch() { vouched_ = true; }
 
+  [[nodiscard]] std::uint64_t failures() const { return failures_; }
   [[nodiscard]] bool vouched() const { return vouched_; }
   [[nodiscard]] const std::optional<Proposal>& proposal() const { return proposal_; }
 
@@ -52,6 +53,7 @@ class Foundings {
   bool vouched_ = false;
   std::optional<Time> stalled_since_;
   std::optional<Proposal> proposal_;  // Of `parts_.founding`, until its register has been read.
+  std::uint64_t failures_ = 0;
   Founding left_;
   Time entered_;
   bool voter_started_ = false;

@@ -94,6 +94,7 @@ Report Member::State::report(Time now) const {
               .revision = parts.registered.revision,
               .term = parts.term,
               .proposal = foundings.proposal(),
+              .failed_foundings = foundings.failures(),
               .vouched = foundings.vouched(),
               .seated = seated,
               .register_works = seated && parts.voter.problem.empty() &&

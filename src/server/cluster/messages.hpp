@@ -43,6 +43,7 @@ struct Report {
   Revision revision = 0;  // Zero until it has read that register.
   Term term;              // It refuses earlier ones from now on.
   std::optional<Proposal> proposal;
+  std::uint64_t failed_foundings = 0;  // That it has led, since it last read a register.
   bool vouched = false;
   bool seated = false;
   bool register_works = false;

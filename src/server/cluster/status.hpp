@@ -69,7 +69,7 @@ struct Status {
   // Why nobody serves, and which command would help. It completes "the cluster is waiting for".
   std::string waiting_for;
   std::vector<MemberStatus> members;
-  std::vector<std::string> broken_links;  // Between members that run, in words.
+  std::vector<std::string> other_problems;  // Which the host finds, such as broken links.
 };
 
 }  // namespace strake::cluster

@@ -14,20 +14,31 @@ namespace strake::cli {
 using namespace std::chrono_literals;
 using server::serving_primary;
 
-cluster::Status await_primary(const server::Contact& contact, Duration patience,
-                              const std::function<bool(const cluster::Status&)>& is_done) {
+namespace {
+
+template <class Attempt>
+auto retry_for(Duration patience, const Attempt& attempt) {
   for (const Time deadline = LeaseClock::now() + patience;; std::this_thread::sleep_for(20ms)) {
     try {
-      cluster::Status status = contact.status();
-      if (!serving_primary(status)) throw Unavailable(server::obstacle_in(status));
-      if (is_done && !is_done(status)) {
-        throw Unavailable("that has not taken effect yet; see `strake cluster status`");
-      }
-      return status;
+      return attempt();
     } catch (const Unavailable&) {
       if (LeaseClock::now() > deadline) throw;
     }
   }
+}
+
+}  // namespace
+
+cluster::Status await_primary(const server::Contact& contact, Duration patience,
+                              const std::function<bool(const cluster::Status&)>& is_done) {
+  return retry_for(patience, [&] {
+    cluster::Status status = contact.status();
+    if (!serving_primary(status)) throw Unavailable(server::obstacle_in(status));
+    if (is_done && !is_done(status)) {
+      throw Unavailable("that has not taken effect yet; see `strake cluster status`");
+    }
+    return status;
+  });
 }
 
 void cluster_status(const server::Contact& contact, bool as_json) {
@@ -68,7 +79,9 @@ void vouch(const server::Contact& contact) {
   for (const server::Overview& overview : overviews) {
     for (const cluster::MemberStatus& member : overview.status.members) {
       if (member.address.name != overview.name) continue;
-      vouched.push_back(contact.ask(member.address, server::Vouch{}).name);
+      // One that has only just started refuses until it hears the others.
+      const auto ask = [&] { return contact.ask(member.address, server::Vouch{}).name; };
+      vouched.push_back(retry_for(overviews.size() > 1 ? 3s : 0s, ask));
     }
   }
   std::ranges::sort(vouched);

@@ -132,6 +132,18 @@ TEST_F(HungDisk, InRecoveryLeavesTheOtherTwoToBeVouchedFor) {
   EXPECT_EQ(truth(p), "1");
 }
 
+class BlockedEtcd : public ClusterStage {};
+
+TEST_F(BlockedEtcd, OfTheFounderLetsAnotherFound) {
+  write(p, "1");
+  stop_all();
+  cut_register(c);
+  for (Node& node : members()) node.start();
+  ASSERT_TRUE(soon([&] { return anyone_serves(); }, 15s));
+  EXPECT_EQ(truth(p), "1");
+  expect_recovery();
+}
+
 // `a` has begun a cluster by itself, and `b` is stuck in the middle of its first copy.
 class FirstCopy : public ClusterStage {
  protected:

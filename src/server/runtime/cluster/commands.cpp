@@ -25,6 +25,9 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
     Overview overview{.name = self_.name, .own_problems = store_.problems()};
     note_lack_of_archive(overview.own_problems);
     if (std::holds_alternative<AskInvitation>(greeting.request)) {
+      if (const std::string& account = greeting.account; !account.empty()) {
+        key_holders_.add({{account, store_.accounts().value_or(Accounts()).by_name[account].salt}});
+      }
       overview.invitation = {resources_.folder.keys(), file()};
     }
     post([this, overview, request = greeting.request, reply](Time now) mutable {

@@ -5,6 +5,7 @@
 #include "cluster/messages.hpp"
 #include "folder/member_file.hpp"
 #include "protocol/failure.hpp"
+#include "runtime/cluster/key_holders.hpp"
 
 // What is said on a member's port for other members. The listener proves the database's key by TLS,
 // and the caller then sends one Greeting.
@@ -15,6 +16,7 @@ struct OpenLink {
   cluster::Address from;
   cluster::Name to;
   cluster::Lane lane = cluster::Lane::prompt;
+  std::uint64_t process = 0;  // As in Idle.
 };
 
 // What the sender has found of the other members' ports.
@@ -31,10 +33,13 @@ struct Reach {
 };
 
 // Shows that a lane with nothing to carry still works.
-struct Idle {};
+struct Idle {
+  std::uint64_t process = 0;  // Drawn by the sender at its start.
+};
 
 // A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
-using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState>;
+using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState,
+                          std::vector<KeyHolder>>;
 
 // The rest are from commands. Each gets one MembersReply.
 struct AskOverview {};

@@ -24,11 +24,12 @@ constexpr std::size_t least_shared_part = 64 << 10;
 }  // namespace
 
 Links::Links(net::asio::io_context& context, cluster::Address self, std::string key,
-             std::string secret, Events events)
+             std::string secret, std::uint64_t process, Events events)
     : context_(context),
       self_(std::move(self)),
       key_(std::move(key)),
       secret_(std::move(secret)),
+      process_(process),
       events_(std::move(events)) {
   patrol();
 }
@@ -77,21 +78,24 @@ void Links::patrol() {
       if (now >= line.redial_at) on_lost(link, line, "it does not answer", {});
       if (link.listed && now >= line.redial_at) dial(link, line);
     }
-    if (!link.listed) continue;
-    for (Knock& knock : link.knocks) {
-      if (now >= knock.due) knock_at(link, knock);
-    }
-    const bool due = now >= link.probe_at;
-    if (due) probe(link);
-    if (std::exchange(link.told.working, working()) != link.told.working || due) {
-      events_.on_probed(name, link.told);
-    }
+    if (link.listed) try_ports(link, now);
   }
   std::erase_if(links_, [](const auto& entry) {
     return !entry.second.listed && !entry.second.lines.front().wire;
   });
   patrol_timer_.expires_after(links_patrol);
   patrol_timer_.async_wait([this](boost::system::error_code /*error*/) { patrol(); });
+}
+
+void Links::try_ports(Link& link, Time now) {
+  for (Knock& knock : link.knocks) {
+    if (now >= knock.due) knock_at(link, knock);
+  }
+  const bool due = now >= link.probe_at;
+  if (due) probe(link);
+  if (std::exchange(link.told.working, working()) != link.told.working || due) {
+    events_.on_probed(link.member.name, link.told);
+  }
 }
 
 void Links::dial(Link& link, Line& line) {
@@ -101,7 +105,7 @@ void Links::dial(Link& link, Line& line) {
   line.bytes_read = 0;
   line.wire =
       std::make_shared<Wire>(context_, tls_, cluster::most_message_bytes + 1, std::move(events));
-  const OpenLink request{self_, link.member.name, line.lane};
+  const OpenLink request{self_, link.member.name, line.lane, process_};
   line.wire->dial(port_of(link.member, Port::members), key_,
                   encode(Greeting{.secret = secret_, .request = request}));
 }
@@ -116,7 +120,8 @@ void Links::on_frame(Link& link, Line& line, const Buffer& frame) {
     spdlog::info("{} is heard", from);
     link.probe_at = {};
   }
-  if (!std::holds_alternative<Idle>(post)) events_.on_post(from, std::move(post));
+  if (line.lane == cluster::Lane::prompt || !std::holds_alternative<Idle>(post))
+    events_.on_post(from, std::move(post));
 }
 
 void Links::on_lost(Link& link, Line& line, const std::string& reason, Duration rest) const {

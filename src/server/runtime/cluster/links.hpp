@@ -21,7 +21,7 @@ class Links {
   };
 
   Links(net::asio::io_context& context, cluster::Address self, std::string key, std::string secret,
-        Events events);
+        std::uint64_t process, Events events);
 
   void set_members(const std::vector<cluster::Address>& members);
   // That member is up. It is heard even if it is not listed, since the list may be old.
@@ -59,6 +59,7 @@ class Links {
   };
 
   void patrol();
+  void try_ports(Link& link, Time now);
   void dial(Link& link, Line& line);
   void on_frame(Link& link, Line& line, const Buffer& frame);
   void on_lost(Link& link, Line& line, const std::string& reason, Duration rest) const;
@@ -71,6 +72,7 @@ class Links {
   const cluster::Address self_;
   const std::string key_;
   const std::string secret_;
+  const std::uint64_t process_;
   const Events events_;
   std::map<cluster::Name, Link> links_;
 };

@@ -48,13 +48,15 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
       self_(file.self),
       secret_(file.secret(resources.folder.keys())),
       generation_(file.generation),
+      process_(net::random_number()),
       leave_(std::move(leave)),
+      key_holders_(resources.folder.directory(), resources.folder.keys()),
       store_(resources, routing, listener, *this),
       file_(std::move(file)),
-      port_(context_, self_, resources.folder.keys().tls, secret_,
+      port_(context_, self_, resources.folder.keys().tls, secret_, process_,
             {std::bind_front(&Links::on_called_by, &links_),
              std::bind_front(&MemberHost::on_command, this)}),
-      links_(context_, self_, net::public_key_of(resources.folder.keys().tls), secret_,
+      links_(context_, self_, net::public_key_of(resources.folder.keys().tls), secret_, process_,
              {std::bind_front(&MemberHost::on_post, this),
               [this](const cluster::Name& name, const Reach& reach) { port_.send(name, reach); },
               [this](const cluster::Name& from, cluster::Lane lane) {
@@ -227,6 +229,10 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
     });
   } else if (const auto* reach = std::get_if<Reach>(&post)) {
     heard_[from].reach = *reach;
+  } else if (const auto* idle = std::get_if<Idle>(&post)) {
+    port_.confirm(from, idle->process);
+  } else if (const auto* holders = std::get_if<std::vector<KeyHolder>>(&post)) {
+    background_jobs_.post([this, theirs = *holders] { key_holders_.add(theirs); });
   } else {
     heard_of_archive_ = LeaseClock::now();
     background_jobs_.post(
@@ -261,6 +267,20 @@ void MemberHost::share_archive_state() {
   });
 }
 
+// Only a primary's accounts are sure to be current.
+void MemberHost::share_key_holders() {
+  if (std::exchange(sharing_key_holders_, true)) return;
+  background_jobs_.post([this, serving = serving_] {
+    const std::vector<KeyHolder> holders = key_holders_.add({});
+    const auto accounts = serving && !holders.empty() ? store_.accounts() : std::nullopt;
+    post([this, holders, accounts](Time /*now*/) {
+      sharing_key_holders_ = false;
+      key_problems_ = accounts ? revoked_among(holders, *accounts) : std::vector<std::string>();
+      for (const auto& [name, heard] : heard_) port_.send(name, holders);
+    });
+  });
+}
+
 void MemberHost::set_timer() {
   const Time due = member_->next_timer();
   if (due >= timer_due_) return;
@@ -281,6 +301,11 @@ cluster::Status MemberHost::status_at(Time now) {
   add_broken_links(status, [this](const cluster::Name& from) {
     return from == self_.name ? links_.working() : heard_[from].reach.working;
   });
+  for (const cluster::Name& name : port_.cloned()) {
+    status.other_problems.push_back("a second machine runs a copy of the folder of " + name +
+                                    ", and is ignored; stop it");
+  }
+  std::ranges::copy(key_problems_, std::back_inserter(status.other_problems));
   return status;
 }
 
@@ -295,9 +320,10 @@ void MemberHost::look_round(Time now) {
   direct_clients(status, now);
   judge_reach(now);
   log_obstacle(status, now);
-  if (resources_.options.archive && now >= share_at_) {
+  if (now >= share_at_) {
     share_at_ = now + sharing_interval;
-    share_archive_state();
+    if (resources_.options.archive) share_archive_state();
+    share_key_holders();
   }
   const MutexLock lock(mutex_);
   status_ = std::move(status);

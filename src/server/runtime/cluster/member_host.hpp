@@ -74,6 +74,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void judge_reach(Time now);
   void log_obstacle(const cluster::Status& status, Time now);
   void share_archive_state();
+  void share_key_holders();
   void note_lack_of_archive(std::vector<std::string>& problems) const;
   void take_archive_state(const cluster::Name& from, const ArchiveState& state);
 
@@ -91,7 +92,9 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   const cluster::Address self_;
   const std::string secret_;
   const std::uint64_t generation_;
+  const std::uint64_t process_;
   const std::function<void()> leave_;
+  KeyHolders key_holders_;
   std::string metrics_address_;
   StoreHost store_;  // It outlives the events that are never run.
 
@@ -119,6 +122,8 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   std::string logged_obstacle_;
   Time quiet_until_;  // About an obstacle.
   Time share_at_;
+  bool sharing_key_holders_ = false;
+  std::vector<std::string> key_problems_;
 
   JobPool jobs_;
   JobPool background_jobs_{{"strake-chores"}};

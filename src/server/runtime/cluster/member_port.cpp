@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t most_callers = 32;
 constexpr Duration time_for_a_call = 10s;
 constexpr auto callers_patrol = 250ms;
+constexpr Duration time_to_be_confirmed = 3s;
 
 protocol::Failure denial(std::string message) {
   return {protocol::Cause::denied, std::move(message)};
@@ -24,13 +25,15 @@ protocol::Failure denial(std::string message) {
 }  // namespace
 
 MemberPort::MemberPort(net::asio::io_context& context, const cluster::Address& self,
-                       std::string_view private_key, std::string secret, Events events)
+                       std::string_view private_key, std::string secret, std::uint64_t process,
+                       Events events)
     : context_(context),
       acceptor_(listen_on(context, listening_for(port_of(self, Port::members)),
                           "`strake cluster replace` and --address")),
       tls_(net::TlsContext::server(private_key)),
       self_(self.name),
       secret_(std::move(secret)),
+      process_(process),
       events_(std::move(events)) {
   patrol();
 }
@@ -59,15 +62,35 @@ void MemberPort::patrol() {
   const Time now = LeaseClock::now();
   std::erase_if(callers_, [now](const auto& caller) { return caller.second.deadline <= now; });
   if (!accepting_) accept();
-  for (const auto& [to, link] : links_) link.wire->send(encode(Post(Idle{})));
+  for (const auto& [to, link] : links_) link.wire->send(encode(Post(Idle{process_})));
   patrol_timer_.expires_after(callers_patrol);
   patrol_timer_.async_wait([this](boost::system::error_code /*error*/) { patrol(); });
 }
 
+void MemberPort::confirm(const cluster::Name& member, std::uint64_t process) {
+  if (std::exchange(confirmed_[member], process) == process) return;
+  std::erase_if(links_, [&](const auto& link) {
+    return link.first.member == member && link.first.process != process;
+  });
+}
+
+std::set<cluster::Name> MemberPort::cloned() const {
+  std::set<cluster::Name> found;
+  for (const auto& [member, process] : confirmed_) {
+    if (!links_.contains({member, cluster::Lane::prompt, process})) continue;
+    for (const auto& [name, link] : links_) {
+      const bool is_another = name.member == member && name.process != process;
+      if (is_another && LeaseClock::now() >= link.opened + time_to_be_confirmed)
+        found.insert(member);
+    }
+  }
+  return found;
+}
+
 void MemberPort::send(const cluster::Name& to, const Post& post) {
   const auto* message = std::get_if<cluster::Message>(&post);
-  const auto found =
-      links_.find({to, message != nullptr ? lane_of(*message) : cluster::Lane::prompt});
+  const auto found = links_.find(
+      {to, message != nullptr ? lane_of(*message) : cluster::Lane::prompt, confirmed_[to]});
   if (found != links_.end()) found->second.wire->send(encode(post));
 }
 
@@ -95,9 +118,11 @@ void MemberPort::greet(std::uint64_t number, const Buffer& frame) {
   if (opening->to != self_) return answer(number, denial("that address is now " + self_ + "'s"));
   if (!is_well_formed(opening->from)) throw Malformed("it is no member's name and address");
   // After a pause, calls that their member has given up are still waiting, in any order.
-  Link newest{number, std::move(callers_.extract(caller).mapped().wire)};
-  if (Link& link = links_[{opening->from.name, opening->lane}]; link.number < number) {
+  Link newest{number, std::move(callers_.extract(caller).mapped().wire), LeaseClock::now()};
+  if (Link& link = links_[{opening->from.name, opening->lane, opening->process}];
+      link.number < number) {
     link = std::move(newest);
+    link.wire->send(encode(Post(Idle{process_})));
   }
   events_.on_listener(opening->from);
 }

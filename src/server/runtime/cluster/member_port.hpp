@@ -1,5 +1,6 @@
 #pragma once
 #include <map>
+#include <set>
 
 #include <boost/asio/steady_timer.hpp>
 
@@ -20,8 +21,14 @@ class MemberPort {
 
   // Throws CannotListen.
   MemberPort(net::asio::io_context& context, const cluster::Address& self,
-             std::string_view private_key, std::string secret, Events events);
+             std::string_view private_key, std::string secret, std::uint64_t process,
+             Events events);
 
+  // That process has answered at the member's address. No other caller of that name is told
+  // anything.
+  void confirm(const cluster::Name& member, std::uint64_t process);
+  // The members in whose name a second process keeps calling.
+  [[nodiscard]] std::set<cluster::Name> cloned() const;
   // In the order of its lane, or dropped.
   void send(const cluster::Name& to, const Post& post);
 
@@ -35,6 +42,13 @@ class MemberPort {
   struct Link {
     std::uint64_t number = 0;
     std::shared_ptr<Wire> wire;
+    Time opened;
+  };
+  struct LinkName {
+    cluster::Name member;
+    cluster::Lane lane;
+    std::uint64_t process = 0;
+    auto operator<=>(const LinkName&) const = default;
   };
 
   void accept();
@@ -49,13 +63,15 @@ class MemberPort {
   const net::TlsContext tls_;
   const cluster::Name self_;
   const std::string secret_;
+  const std::uint64_t process_;
   const Events events_;
 
   bool accepting_ = false;
   std::uint64_t arrivals_ = 0;
   std::map<std::uint64_t, Caller> callers_;  // By order of arrival.
   // Only the newest for each lane, so messages keep their order.
-  std::map<std::pair<cluster::Name, cluster::Lane>, Link> links_;
+  std::map<LinkName, Link> links_;
+  std::map<cluster::Name, std::uint64_t> confirmed_;
 };
 
 }  // namespace strake::server

@@ -6,6 +6,20 @@
 #include <nlohmann/json.hpp>
 
 namespace strake::server {
+namespace {
+
+// Of those on which that member listens.
+std::vector<Port> ports_missing_from(const std::vector<Reach::Target>& reached,
+                                     const cluster::MemberStatus& member) {
+  std::vector ports{Port::clients, Port::members, Port::etcd_clients, Port::etcd_peers};
+  std::erase_if(ports, [&](Port port) {
+    const bool listens = port <= Port::members || member.votes;
+    return !listens || std::ranges::count(reached, Reach::Target{member.address.name, port}) > 0;
+  });
+  return ports;
+}
+
+}  // namespace
 
 std::optional<cluster::Address> serving_primary(const cluster::Status& status) {
   for (const cluster::MemberStatus& member : status.members) {
@@ -43,16 +57,13 @@ void add_broken_links(
     for (const cluster::MemberStatus& to : status.members) {
       if (&to == &from || to.role == cluster::Role::unknown) continue;
       std::vector<std::string> broken;
-      for (const Port port : {Port::clients, Port::members, Port::etcd_clients, Port::etcd_peers}) {
-        const bool listens = port <= Port::members || to.votes;
-        if (listens && std::ranges::count(reached, Reach::Target{to.address.name, port}) == 0) {
-          broken.push_back(port_of(to.address, port).to_string());
-          if (port == Port::clients) hidden_from_clients.insert(to.address.name);
-          status.can_lose_one &= port == Port::clients && hidden_from_clients.size() == 1;
-        }
+      for (const Port port : ports_missing_from(reached, to)) {
+        broken.push_back(port_of(to.address, port).to_string());
+        if (port == Port::clients) hidden_from_clients.insert(to.address.name);
+        status.can_lose_one &= port == Port::clients && hidden_from_clients.size() == 1;
       }
       if (broken.empty()) continue;
-      status.broken_links.push_back(
+      status.other_problems.push_back(
           fmt::format("{} cannot reach {} at {}; check the network, its firewalls and its names",
                       from.address.name, to.address.name, fmt::join(broken, ", ")));
     }
@@ -76,7 +87,7 @@ std::vector<std::string> problems_in(const cluster::Status& status) {
                                    member.in_sync ? "in trouble" : "out of sync",
                                    describe(member.trouble)));
   }
-  std::ranges::copy(status.broken_links, std::back_inserter(problems));
+  std::ranges::copy(status.other_problems, std::back_inserter(problems));
   if (!status.members.empty() && status.members.size() < cluster::full_cluster) {
     problems.push_back(fmt::format("the cluster has {} of {} members; run `strake cluster join`",
                                    status.members.size(), cluster::full_cluster));

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from machines import PORT, Cluster, Machine
 
-from harness import BIN, attempt, prepare_machine, skip_without, succeed, within
+from harness import BIN, attempt, prepare_machine, skip_without, succeed
 
 
 def test_whose_own_name_is_a_loopback_address():
@@ -21,10 +21,14 @@ def test_whose_own_name_is_a_loopback_address():
         machine.address = f"{machine.name}:{PORT}"
     cluster.form()
 
+    logged = len(original.log())
     clone.plug_in()
     succeed(attempt("cp", "-a", original.folder, clone.folder))
     boot = 'mount --bind cloned-hosts /etc/hosts; mount -t tmpfs run run; exec "$@"'
     launcher = *clone.launcher, "unshare", "--mount", "sh", "-ec", boot, "boot"
     subprocess.Popen([*launcher, BIN / "strake", "serve", clone.folder, "--memory", "256MiB"])
-    unseated = within(25, lambda: original.name not in cluster.status()["etcd_voters"])
-    assert not unseated, f"the original lost its vote: {cluster.status()['problems']}"
+    cluster.await_problem(f"a second machine runs a copy of the folder of {original.name}")
+    assert "it has ended" not in original.log()[logged:]
+    cluster.await_status(lambda status: status.get("can_lose_one"))
+    cluster.machines[0].kill()
+    cluster.put("part", "saved")
