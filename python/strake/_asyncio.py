@@ -4,15 +4,20 @@ import asyncio
 import os
 
 from strake._native import Watch
+from strake.errors import Misuse
 from strake.values import News
 
 
 async def next_news(watch: Watch) -> News:
     """Wait for news without blocking the loop. Cancelling it loses none."""
     while not watch.closed():
-        if news := watch.next():
-            return news
-        await _readable(watch)
+        try:
+            if news := watch.next():
+                return news
+            await _readable(watch)
+        except (Misuse, OSError):
+            if not watch.closed():  # Another thread may close it between any two steps.
+                raise
     raise StopAsyncIteration
 
 
@@ -22,8 +27,9 @@ async def _readable(watch: Watch) -> None:
     # A copy stays open, and becomes readable, if the watch is closed meanwhile.
     descriptor = os.dup(watch.fileno())
     try:
-        loop.add_reader(descriptor, ready.set)
-        await ready.wait()
+        if not watch.closed():  # Or else the number may have been another file's by then.
+            loop.add_reader(descriptor, ready.set)
+            await ready.wait()
     finally:
         loop.remove_reader(descriptor)
         os.close(descriptor)

@@ -232,6 +232,40 @@ TEST_F(CCalls, ClaimAndMeetClaims) {
   EXPECT_EQ(strake_last_error()->retryable, 0);
 }
 
+TEST_F(CCalls, LE5ReleasingALostClaimEndsTheCheckThatAnotherInherited) {
+  strake_claim* lost = nullptr;
+  strake_claim* again = nullptr;
+  EXPECT_OK(strake_claim_objects(c_db, &bolt, 1, nullptr, &lost));
+  server.restart();
+  set(db, ObjectId{bolt}, "theirs");
+  EXPECT_OK(strake_claim_objects(c_db, &bolt, 1, nullptr, &again));
+  keep(again);
+  const auto save = [&](strake_txn* txn) { return strake_write(txn, bolt, strake_text("mine")); };
+  EXPECT_FAILS(update(save), STRAKE_CLAIM_LOST, "was lost");
+  EXPECT_OK(strake_claim_release(keep(lost)));
+  EXPECT_OK(update(save));
+}
+
+TEST_F(CCalls, LE5NoLabelIsCutShort) {
+  const std::string label("bilge\0pump", 10);
+  const strake_watch_options options{.size = sizeof options, .files = &parts, .file_count = 1};
+  strake_watch* watch = nullptr;
+  const strake_news* news = nullptr;
+  EXPECT_OK(strake_begin_watch(c_db, &options, &watch));
+  db.update([&](Transaction& tx) { tx.erase(ObjectId{bolt}); }, {.label = label});
+  EXPECT_OK(strake_watch_next(keep(watch), UINT64_MAX, &news));
+  ASSERT_EQ(news->count, 1);
+  EXPECT_STREQ(news->changes[0]->label, "bilge\\x00pump");
+
+  strake_check_out_list* list = nullptr;
+  const strake_check_out_info* info = nullptr;
+  std::ignore = db.check_out(file, label);
+  EXPECT_OK(strake_check_outs(c_db, &list));
+  EXPECT_OK(strake_check_outs_next(keep(list), &info));
+  ASSERT_NE(info, nullptr);
+  EXPECT_STREQ(info->label, "bilge\\x00pump");
+}
+
 TEST_F(CCalls, Watch) {
   const strake_watch_options options{.size = sizeof options, .files = &parts, .file_count = 1};
   strake_watch* watch = nullptr;

@@ -99,6 +99,15 @@ TEST(Configuration, SavedOnWindowsWorksAndFlagsOverrideIt) {
   EXPECT_THAT(server.log(), HasSubstr(metrics.address()));
 }
 
+TEST(Configuration, LE6AFractionNeedsNoQuotes) {
+  const TempFolder folder;
+  const fs::path file = folder.path() / "strake.toml";
+  write_file(file, "scrub-days = 0.5\n");
+  EXPECT_THAT(ServerProcess({.flags = {"--config", file}}).log(), HasSubstr("ready on"));
+  write_file(file, "scrub-days = 365.5\n");
+  EXPECT_THAT(run_strake({"serve", folder.path(), "--config", file}), fails(misuse, "365"));
+}
+
 TEST(Configuration, MistakeIsNamed) {
   const TempFolder folder;
   const fs::path file = folder.path() / "strake.toml";

@@ -1,8 +1,10 @@
 """Watches in an event loop, and who made each change."""
 
 import asyncio
+import os
 import select
 import unittest
+from unittest import mock
 
 import strake
 from server import HANG_TIME, ServerTest
@@ -61,3 +63,16 @@ class NewsTest(ServerTest, unittest.IsolatedAsyncioTestCase):
         task = await self.waiting(watch)
         watch.close()
         self.assertIsNone(await asyncio.wait_for(task, HANG_TIME))
+
+    async def test_le3_so_does_a_close_as_the_wait_begins(self):
+        def close_first(descriptor):
+            watch.close()
+            return duplicate(descriptor if reused is None else reused)
+
+        duplicate, pipe = os.dup, os.pipe()
+        for end in pipe:
+            self.addCleanup(os.close, end)
+        for reused in None, pipe[0]:  # Another file may take the descriptor's number.
+            watch = self.db.watch(self.bolt)
+            with mock.patch("os.dup", close_first):
+                self.assertIsNone(await asyncio.wait_for(anext(watch, None), HANG_TIME), reused)

@@ -42,9 +42,14 @@ std::map<std::string, CLI::Option*> settings_of(CLI::App& command) {
 }
 
 void apply(CLI::Option& option, const toml::node& value) {
-  if (!value.is_string() && !value.is_integer()) throw Misuse("its value must be in quotes");
+  if (!value.is_string() && !value.is_number()) throw Misuse("its value must be in quotes");
   if (option.count() > 0) return;
-  option.add_result(value.is_string() ? **value.as_string() : std::to_string(**value.as_integer()));
+  if (const auto* fraction = value.as_floating_point()) {
+    option.add_result(fmt::format("{}", **fraction));
+  } else {
+    option.add_result(value.is_string() ? **value.as_string()
+                                        : std::to_string(**value.as_integer()));
+  }
   option.run_callback();
 }
 

@@ -68,6 +68,11 @@ strake_txn_id to_c(const TransactionId& id) {
   return text;
 }
 
+void escape_nuls(std::string& label) {
+  for (std::size_t at = 0; (at = label.find('\0', at)) != std::string::npos;)
+    label.replace(at, 1, "\\x00");
+}
+
 char* new_text(std::string_view text) {
   auto* copy = new char[text.size() + 1];
   copy_text(text, {copy, text.size() + 1});

@@ -79,6 +79,8 @@ template <class Id>
 [[nodiscard]] strake_txn_id to_c(const TransactionId& id);
 // For strake_free().
 [[nodiscard]] char* new_text(std::string_view text);
+// Spells each NUL as \x00, so that C gets the whole label.
+void escape_nuls(std::string& label);
 // Terminates it, and cuts it between two characters if it does not fit.
 void copy_text(std::string_view text, std::span<char> to);
 

@@ -52,7 +52,8 @@ strake_code strake_check_outs_next(strake_check_out_list* list,
   return give(info, [&](Call& call) -> const strake_check_out_info* {
     strake_check_out_list& open = call.use(list);
     if (open.given == open.value.size()) return nullptr;
-    const CheckOut& next = open.value[open.given];
+    CheckOut& next = open.value[open.given];
+    escape_nuls(next.label);
     open.objects.clear();
     open.files.clear();
     open.file_names.clear();

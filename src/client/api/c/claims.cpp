@@ -24,3 +24,7 @@ strake_code strake_claim_held(strake_claim* claim, int32_t* held) {
     return 0;
   });
 }
+
+strake_code strake_claim_release(strake_claim* claim) {
+  return guarded([&](Call& call) { call.use_even_if_cancelled(claim).value.release(); });
+}

@@ -35,6 +35,7 @@ strake_code strake_watch_next(strake_watch* watch, uint64_t wait_ms, const strak
         open.dropped_news ? News{.reread = true} : open.value.next(to_milliseconds(wait_ms));
     if (!next && call.gave_up()) throw Cancelled();
     open.dropped_news = true;
+    for (Author& author : open.last.authors) escape_nuls(author.label);
     open.changes.clear();
     open.pointers.clear();
     for (const Change& change : next.changes) {
