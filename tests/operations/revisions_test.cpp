@@ -119,7 +119,7 @@ TEST_P(RottedRevision, IsReportedAndBackupsHaveAllElse) {
   const auto names_both = testing::AllOf(HasSubstr("revision \"" + rotten + "a\""),
                                          HasSubstr("revision \"" + rotten + "b\""));
   const Ran taken = ask({"backup", backup.path()});
-  ASSERT_EQ(taken.code, 0) << taken.err;
+  ASSERT_THAT(taken, fails(incomplete, "keep your earlier ones"));
   EXPECT_THAT(taken.err, names_both);
   EXPECT_THAT(ask({"status"}), prints(HasSubstr("PROBLEM: revision \"" + rotten + "a\"")));
   EXPECT_THAT(ask({"revision", "changes", rotten + "a"}), fails(corrupt, pages));

@@ -24,6 +24,7 @@ enum Exit {
   stream_error = 20,
   bad_dump = 21,
   copied_folder = 22,
+  incomplete = 23,
 };
 
 inline void PrintTo(const Ran& ran, std::ostream* to) {

@@ -1,5 +1,6 @@
 // Transaction::revert().
 #include <deque>
+#include <set>
 
 #include <fmt/format.h>
 #include <strake/transaction.hpp>
@@ -8,6 +9,7 @@
 #include "api/revisions.hpp"
 #include "api/staging.hpp"
 #include "engine/page_scan.hpp"
+#include "model/remnant.hpp"
 
 namespace strake {
 namespace {
@@ -167,6 +169,19 @@ void bring_file_back(api::Attempt::Open& update, std::string_view name, tree::Va
   }
   api::assign_key(update, api::roots::files, name, file);
   api::assign_key(update, api::roots::file_ids, api::key_of(file), 0);
+  update.dropped.push_back(
+      static_cast<FileId>(file));  // Check-outs refuse its return as they do a drop.
+}
+
+// What `strake lost --erase` has set aside is in neither state, so no write names it. Rewriting its
+// pages whole tells `--put-back` that they have changed since.
+void supersede_what_is_aside(client::Work& update, FileId file) {
+  std::set<PageId> pages;
+  for (const AsidePage& aside : update.aside().pages) {
+    if (!aside.touched.is_all() && update.file_of(aside.page) == file) pages.insert(aside.page);
+  }
+  for (const PageId page : pages)
+    update.erase_lost(page, Remnant::known_part(update.read_page(page)));
 }
 
 }  // namespace
@@ -187,6 +202,7 @@ Reverted Transaction::revert(std::string_view file, const Revision& to,
     std::vector<ObjectId> own = client::PageScan::lock(update.work, id);
     client::Work now(*update.client);
     const Reverted done = Reverter(update, old, now, part_after).run(id, std::move(own));
+    if (!done.stopped_after) supersede_what_is_aside(update.work, id);
     update.work.check_writable();  // Otherwise it has lost the lock, and `now` was another state.
     return done;
   });

@@ -63,7 +63,7 @@ struct CheckOutTerms {
   // It fails unless they stand, and are its account's. One that comes twice running is only relied
   // on.
   std::vector<CheckOutNumber> required;
-  std::vector<FileId> dropped_files;  // The redo does not show the drop of an empty one.
+  std::vector<FileId> dropped_files;  // The redo does not show an empty one go, or return.
   std::optional<Change> change;       // Such a commit has no redo: the server writes that.
 };
 

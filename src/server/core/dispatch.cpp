@@ -182,6 +182,9 @@ class Dispatcher : private Exchange {
     const bool of_upload = take.objects.size() == 1 &&
                            core.space.exists(extent_of(take.objects.front().page)) &&
                            core.space[extent_of(take.objects.front().page)].file == chunk_file;
+    if (const auto unknown = of_upload ? std::nullopt : core.check_outs.why_unknown()) {
+      return reply(*unknown);
+    }
     const auto failure =
         core.claims.take({session.id, take.key},
                          {describe(session, take.label), now, std::move(take.objects), of_upload});

@@ -1,6 +1,7 @@
 #include "backup/take.hpp"
 
 #include <deque>
+#include <map>
 #include <thread>
 
 #include "accounts/accounts.hpp"
@@ -16,6 +17,9 @@ constexpr std::uint64_t page_file_bytes = std::uint64_t{1} << 30;
 // It gives up if no view has lasted for a whole lap of the pages within this many laps.
 constexpr int most_laps = 5;
 constexpr int most_fruitless_views = 3;
+constexpr int most_rereads = 4;
+constexpr Duration first_pause_after_damage = std::chrono::milliseconds(100);
+constexpr Duration longest_pause_after_damage = std::chrono::seconds(1);
 
 // While others are committing, it rests in proportion to its work: so it takes a bounded share of
 // whichever disk, network or server is the slowest, with no rate to configure.
@@ -110,6 +114,19 @@ class Copier {
     }
   }
 
+  // Repeats a copy that meets damage, which may pass. Many revisions can share a damaged page, so
+  // it waits only once for each place.
+  void despite_bad_reads(const std::function<void()>& copy_state) {
+    for (Duration pause = first_pause_after_damage;; pause *= 2) {
+      try {
+        return copy_state();
+      } catch (const Corrupt&) {
+        if (++bad_reads_[stretches_.front().begin] > most_rereads) throw;
+        std::this_thread::sleep_for(std::min(pause, longest_pause_after_damage));
+      }
+    }
+  }
+
   // Passes through each revision up to `state` that it has yet to. It leaves out those that are
   // damaged, or dropped before it has them.
   void copy_revisions(client::Client& client, CommitNumber state) {
@@ -118,7 +135,7 @@ class Copier {
     for (const RevisionInfo& info : all) {
       if (info.commit <= revised_through_ || info.commit > state) continue;
       try {
-        copy_revision(client, info);
+        despite_bad_reads([&] { copy_revision(client, info); });
       } catch (const NotFound&) {
         continue;
       } catch (const Corrupt& error) {
@@ -201,8 +218,9 @@ class Copier {
   std::optional<std::uint64_t> history_;
   std::vector<SavedRevision> revisions_;
   std::vector<UnsavedRevision> left_out_;
-  CommitNumber revised_through_ = 0;  // The last of those.
-  bool copied_ = false;               // Into the present file.
+  CommitNumber revised_through_ = 0;        // The last of those.
+  bool copied_ = false;                     // Into the present file.
+  std::map<std::uint64_t, int> bad_reads_;  // By the page at which copying stopped.
   std::uint64_t done_ = 0;
   std::uint64_t total_ = 0;
   int laps_ = 0;
@@ -229,7 +247,7 @@ Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
   const protocol::BackupDate date = view.note_backup(protocol::BackupStage::begun);
   manifest.taken = date.time;
   copier.copy_revisions(client, manifest.inventory.commit);
-  copier.copy(view, manifest.inventory);
+  copier.despite_bad_reads([&] { copier.copy(view, manifest.inventory); });
   manifest.page_files = copier.finish();
 
   RecordWriter file = folder.make_file(draft_of(manifest_name), manifest_kind);
@@ -243,13 +261,15 @@ Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
   folder.directory().rename(draft_of(manifest_name), manifest_name);
   folder.directory().force();
   folder.keep();
+  // The server goes on asking for a whole one, and holding its archive to the last.
+  if (!copier.left_out().empty()) return {std::move(manifest), copier.left_out()};
   try {
     report_finish(client, view,
                   {manifest.inventory.history, manifest.inventory.commit, date.epoch});
   } catch (const Error& error) {
-    return {std::move(manifest), copier.left_out(), error.what()};
+    return {std::move(manifest), {}, error.what()};
   }
-  return {std::move(manifest), copier.left_out()};
+  return {std::move(manifest)};
 }
 
 }  // namespace

@@ -88,6 +88,20 @@ backup::Until parse_until(const std::string& text, const backup::RestoreOptions&
                            describe(times.back(), options)));
 }
 
+enum class Aside : std::uint8_t { nothing, damage, sound_data };
+
+// Like the backup that follows, it outlives a lost connection.
+Aside look_aside(client::Client& client) {
+  for (unsigned breaks = 0;; ++breaks) {
+    try {
+      if (lost::list_aside(client).empty()) return Aside::nothing;
+      return lost::can_put_back(client) ? Aside::sound_data : Aside::damage;
+    } catch (const Unavailable&) {
+      if (client.timed_out() || breaks == client::most_breaks) throw;
+    }
+  }
+}
+
 // For the forms of `strake lost` that change the database, each in many commits.
 template <class Steps>
 auto in_many_commits(Steps steps) {
@@ -110,7 +124,8 @@ void report_losses(client::Client& client, bool erase) {
     any = true;
     write_output(fmt::format("{}: {}\n", erase ? "Erased" : "Lost", printable(loss)));
   });
-  if (any && erase) write_output("It is set aside, for --put-back or --give-up\n");
+  if (any && erase && lost::list_aside(client) != aside)
+    write_output("It is set aside, for --put-back or --give-up\n");
   const auto revisions =
       lost::find_damaged_revisions(client, ProgressBar("Reading revisions").listener());
   for (const auto& [name, pages] : revisions) {
@@ -133,6 +148,7 @@ void report_losses(client::Client& client, bool erase) {
 
 void take_backup(const Target& target, const std::string& destination) {
   const auto client = open_client(target, "strake backup");
+  const Aside aside = look_aside(*client);
   const auto [manifest, left_out, unreported] =
       backup::take(*client, destination, ProgressBar("Backing up").listener());
   for (const auto& revision : left_out) {
@@ -146,6 +162,15 @@ void take_backup(const Target& target, const std::string& destination) {
   }
   write_output(fmt::format("Backed up commit {} to {}\n", manifest.inventory.commit,
                            printable(destination)));
+  if (aside != Aside::nothing)
+    fmt::print(stderr, "strake: the backup has nothing that `strake lost` lists as set aside\n");
+  if (!left_out.empty()) {
+    throw Incomplete("the backup lacks the revisions named above, so keep your earlier ones");
+  }
+  if (aside == Aside::sound_data) {
+    throw Incomplete(
+        "some of that can be read again. Run `strake lost --put-back`, and back up again");
+  }
 }
 
 void restore(const std::string& source, const std::string& folder,
@@ -167,6 +192,7 @@ void restore(const std::string& source, const std::string& folder,
       "It cannot know of a change to the accounts that {}: check them with `strake user list`.\n",
       restored.commit, backup::to_string(restored.time), printable(folder),
       archive ? "never reached this archive" : "came after the backup"));
+  if (restored.shortfall) throw Incomplete(*restored.shortfall);
 }
 
 void verify(const std::string& path) {
@@ -197,6 +223,11 @@ void put_losses_back(const Target& target) {
 
 void give_losses_up(const Target& target) {
   const auto client = open_client(target, "strake lost");
+  if (lost::can_put_back(*client)) {
+    throw Error(
+        "some of what is set aside can be read again, so nothing was given up. Run `strake lost "
+        "--put-back` first");
+  }
   in_many_commits([&] { lost::give_up(*client, ProgressBar("Reading").listener()); });
   write_output("Nothing is set aside\n");
 }

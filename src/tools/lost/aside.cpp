@@ -127,22 +127,38 @@ Findings return_pages(client::Work& update, const Sorted& sorted, const std::set
   return findings;
 }
 
-Findings commit_returns(client::Client& client, const Sorted& sorted,
-                        const std::set<PageId>& pages) {
+Findings commit_returns(client::Client& client, const Sorted& sorted, const std::set<PageId>& pages,
+                        bool trial = false) {
   const auto refused = [&](const Error& error) {
     return Findings{
         {Fate::left_aside, fmt::format("{}: {}", sorted.title(*pages.begin()), error.what())}};
   };
   Findings findings;
   try {
-    run_update(client, /*trial=*/false,
-               [&](client::Work& update) { findings = return_pages(update, sorted, pages); });
+    run_update(client, trial, [&](client::Work& update) {
+      findings = return_pages(update, sorted, pages);
+      // A trial's chunk is gone again by the time that its object is tried.
+      const PageId first = *pages.begin();
+      if (trial && sorted.chunks.contains(first) && update.own_page(first).count() > 0) {
+        findings.push_back({Fate::put_back, sorted.title(first)});
+      }
+    });
   } catch (const Corrupt& error) {
     return refused(error);
   } catch (const LimitExceeded& error) {
     return refused(error);
   }
   return findings;
+}
+
+// Objects come last, since each needs its file and its chunks.
+std::vector<std::set<PageId>> commits_for(const Sorted& sorted) {
+  std::vector<std::set<PageId>> commits;
+  if (!sorted.trees.empty()) commits.push_back(sorted.trees);
+  for (const auto* pages : {&sorted.chunks, &sorted.users}) {
+    for (const PageId page : *pages) commits.push_back({page});
+  }
+  return commits;
 }
 
 void order_giving_up(client::Work& update) { update.erase(object_id(give_up_orders, 0)); }
@@ -165,16 +181,19 @@ std::vector<std::string> list_aside(client::Client& client) {
   return found;
 }
 
+bool can_put_back(client::Client& client) {
+  const Sorted sorted(client);
+  return std::ranges::any_of(commits_for(sorted), [&](const std::set<PageId>& pages) {
+    const Findings findings = commit_returns(client, sorted, pages, /*trial=*/true);
+    return std::ranges::count(findings, Fate::put_back, &Finding::fate) > 0;
+  });
+}
+
 bool put_back(client::Client& client, const Progress& progress,
               const std::function<void(const Finding&)>& found) {
   const Sorted sorted(client);
   if (sorted.listed.empty()) return true;
-  // Objects come last, since each needs its file and its chunks.
-  std::vector<std::set<PageId>> commits;
-  if (!sorted.trees.empty()) commits.push_back(sorted.trees);
-  for (const auto* pages : {&sorted.chunks, &sorted.users}) {
-    for (const PageId page : *pages) commits.push_back({page});
-  }
+  const auto commits = commits_for(sorted);
   bool settled = true;
   for (std::size_t done = 0; done < commits.size(); progress(++done, commits.size())) {
     for (const Finding& finding : commit_returns(client, sorted, commits[done])) {

@@ -19,6 +19,8 @@ struct Finding {
 
 // Describes each page that is set aside and has something to put back.
 [[nodiscard]] std::vector<std::string> list_aside(client::Client& client);
+// Whether put_back() would bring anything back now.
+[[nodiscard]] bool can_put_back(client::Client& client);
 // Puts back all that can be read again, in a commit for each page and one for all keys. If nothing
 // is left aside it then does as give_up(), and returns true. It can be run again at any time.
 [[nodiscard]] bool put_back(client::Client& client, const Progress& progress,

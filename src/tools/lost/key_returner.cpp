@@ -87,8 +87,14 @@ class KeyReturner {
   // An index that lost every trace of its drawn id has gone by its root's page since.
   void return_drawn_id(const AsidePage& aside) {
     const auto drawn = api::noted_id(*aside.objects);
-    if (!drawn || api::noted_id(update_.read_page(aside.page)) ||
-        tree::Tree(update_, roots::index_ids).find(api::key_of(*drawn))) {
+    if (!drawn || api::noted_id(update_.read_page(aside.page))) return;
+    if (tree::Tree(update_, roots::index_ids).find(api::key_of(*drawn))) {
+      // Its id went to a new tree, and nothing has noted what users have unbound there.
+      if (const auto root = root_of(*drawn); root && titles_.contains(*root)) {
+        tell(Fate::left_aside, *root,
+             fmt::format("its earlier keys are in {}. Bind those that you want, and drop that one",
+                         titles_.at(aside.page)));
+      }
       return;
     }
     api::record_drawn_id(update_, editor_, static_cast<std::uint32_t>(*drawn), aside.page);
@@ -172,7 +178,10 @@ class KeyReturner {
     if (leaf == by_page_.end() || leaf->second->touched.contains(tree::header_serial)) {
       tell(Fate::left_aside, one, "its leaf has changed too much to tell whether it was unbound");
     } else if (leaf->second->touched.contains(serial_of(spot.bucket.id()))) {
-      tell(Fate::superseded, one, "it has been unbound since");
+      // The server notes only that the bucket was written, which may have been for another key.
+      update_.find(spot.bucket.id())
+          ? tell(Fate::left_aside, one, "another key with its hash hides whether it was unbound")
+          : tell(Fate::superseded, one, "it has been unbound since");
     } else {
       returning_.push_back(one);
     }
