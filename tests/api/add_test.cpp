@@ -193,20 +193,20 @@ TEST_F(Adds, ToManyPagesLookAtEachOnceAndNeedNoRerunIfSomeAreLarge) {
     });
   };
   int runs = 0;
-  const auto add_to_all = [&](const std::vector<ObjectId>& ids) {
+  const auto add_to_all = [&](const std::vector<ObjectId>& ids, int sum) {
     db.update([&](Transaction& tx) {
       ++runs;
       for (const ObjectId id : ids) tx.add(id, 0, 7);
     });
-    EXPECT_TRUE(text(other, ids.back()).starts_with(totals({7})));
+    EXPECT_TRUE(text(other, ids.back()).starts_with(totals({sum})));
   };
   const std::vector<ObjectId> small = make(2000);  // Three to a page.
-  for (const std::uint64_t most : {101, 1}) {
+  for (const auto& [sum, most] : {std::pair(7, 101U), std::pair(14, 1U)}) {
     const std::uint64_t before = db.counters().round_trips;
-    add_to_all(small);
+    add_to_all(small, sum);
     EXPECT_LE(db.counters().round_trips - before, most);
   }
-  add_to_all(make(5000));
+  add_to_all(make(5000), 7);
   EXPECT_EQ(runs, 3);
 }
 
