@@ -11,3 +11,5 @@
 **Test.** `BadSector.InTheJournalCostsACopy` and `InTheLogIsMended`. Both fail without the fix.
 
 **Cost.** None.
+
+**Wrong guess.** The first fix assumed that writing a block heals it. On a disk where it did not, the member mended and reopened for ever. A block now counts as mended only if it reads back right (`InTheLogCostsACopyIfWritingDoesNotHelp`).

@@ -1,7 +1,5 @@
 #include "cli/cluster_commands.hpp"
 
-#include <thread>
-
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
@@ -14,29 +12,12 @@ namespace strake::cli {
 using namespace std::chrono_literals;
 using server::serving_primary;
 
-namespace {
-
-template <class Attempt>
-auto retry_for(Duration patience, const Attempt& attempt) {
-  for (const Time deadline = LeaseClock::now() + patience;; std::this_thread::sleep_for(20ms)) {
-    try {
-      return attempt();
-    } catch (const Unavailable&) {
-      if (LeaseClock::now() > deadline) throw;
-    }
-  }
-}
-
-}  // namespace
-
 cluster::Status await_primary(const server::Contact& contact, Duration patience,
                               const std::function<bool(const cluster::Status&)>& is_done) {
   return retry_for(patience, [&] {
     cluster::Status status = contact.status();
     if (!serving_primary(status)) throw Unavailable(server::obstacle_in(status));
-    if (is_done && !is_done(status)) {
-      throw Unavailable("that has not taken effect yet; see `strake cluster status`");
-    }
+    if (is_done && !is_done(status)) report_no_effect();
     return status;
   });
 }
@@ -89,6 +70,10 @@ void vouch(const server::Contact& contact) {
   const cluster::Status after =
       await_primary(contact, contact.timeout(), &cluster::Status::register_answers);
   write_output(fmt::format("{} is the primary\n", printable(serving_primary(after).value().name)));
+}
+
+void report_no_effect() {
+  throw Unavailable("that has not taken effect yet; see `strake cluster status`");
 }
 
 void report_no_member(const std::string& name) {

@@ -1,4 +1,6 @@
 #pragma once
+#include <thread>
+
 #include "runtime/cluster/contact.hpp"
 
 // The commands for a cluster that is running. See member_commands.hpp for those that make and
@@ -16,5 +18,20 @@ cluster::Status await_primary(const server::Contact& contact, Duration patience,
                               const std::function<bool(const cluster::Status&)>& is_done = nullptr);
 
 [[noreturn]] void report_no_member(const std::string& name);
+
+[[noreturn]] void report_no_effect();
+
+// Repeats `attempt` for as long as it throws Unavailable.
+template <class Attempt>
+auto retry_for(Duration patience, const Attempt& attempt) {
+  for (const Time deadline = LeaseClock::now() + patience;;
+       std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+    try {
+      return attempt();
+    } catch (const Unavailable&) {
+      if (LeaseClock::now() > deadline) throw;
+    }
+  }
+}
 
 }  // namespace strake::cli

@@ -91,19 +91,43 @@ std::vector<server::Overview> await_survey(const Contact& contact) {
   }
 }
 
-// Has the primary add the member, and waits until that is on its disk.
-server::Invitation await_admission(const Contact& contact, const cluster::Address& self,
+// Whether a change of members that has been asked for can no longer be written.
+bool has_lost_quorum(const cluster::Status& status) {
+  return !status.register_answers &&
+         std::ranges::count_if(status.members, &cluster::MemberStatus::votes) < 2 &&
+         std::ranges::count(status.members, cluster::Role::unknown, &cluster::MemberStatus::role) <
+             2;
+}
+
+// Has the primary add `self`, and waits until that is on its disk. But there may be no primary
+// until the replaced member is back. Then `self` becomes the member that is listed at its address.
+server::Invitation await_admission(const Contact& contact, cluster::Address& self,
                                    const std::string& replaced) {
-  server::Invitation invitation;
-  await_primary(contact, contact.timeout(), [&](const cluster::Status& status) {
-    const cluster::Address primary = serving_primary(status).value();
-    if (std::ranges::count(members_in(status), self) == 0) {
-      std::ignore = contact.ask(primary, server::AddMember{self, replaced});
+  bool asked = false;
+  return retry_for(contact.timeout(), [&] {
+    const server::Overview overview = contact.survey().front();
+    const std::vector<cluster::Address> members = members_in(overview.status);
+    auto giver = serving_primary(overview.status);
+    cluster::Address admitted = self;
+    if (!giver) {
+      const auto place =
+          std::ranges::find(members, self.for_clients, &cluster::Address::for_clients);
+      const auto informant = std::ranges::find(members, overview.name, &cluster::Address::name);
+      if (replaced.empty() || place == members.end() || informant == members.end() ||
+          (asked && !has_lost_quorum(overview.status))) {
+        throw Unavailable(server::obstacle_in(overview.status));
+      }
+      admitted = *place;
+      giver = *informant;
+    } else if (std::ranges::count(members, self) == 0) {
+      asked = true;
+      std::ignore = contact.ask(*giver, server::AddMember{self, replaced});
     }
-    invitation = contact.ask(primary, server::AskInvitation{}).invitation.value();
-    return std::ranges::count(invitation.sender.membership.members, self) > 0;
+    auto invitation = contact.ask(*giver, server::AskInvitation{}).invitation.value();
+    if (std::ranges::count(invitation.sender.membership.members, admitted) == 0) report_no_effect();
+    self = admitted;
+    return invitation;
   });
-  return invitation;
 }
 
 void require_no_data(const fs::path& path) {
@@ -268,22 +292,14 @@ std::string join_cluster(const Contact& contact, const fs::path& folder,
   if (std::ranges::count(overviews, replaced, &server::Overview::name) > 0) {
     throw Misuse(fmt::format("{} is running; stop it first", replaced));
   }
-  const auto& [informant, status, problems, none] = overviews.front();
+  const cluster::Status& status = overviews.front().status;
   require_place(status, address, replaced);
   require_free_ports(address, "--address");
 
-  const std::vector<cluster::Address> members = members_in(status);
-  cluster::Address self = member_at(number_of(replaced), address);
-  const auto asked = std::ranges::find(members, informant, &cluster::Address::name);
-  if (!serving_primary(status) && std::ranges::count(members, self) > 0 && asked != members.end()) {
-    // Only a primary can give out a name, and there may be none until this member is back.
-    furnish(folder, contact.ask(*asked, server::AskInvitation{}).invitation.value(), self,
-            /*emptied=*/true);
-  } else {
-    // A machine that returns after it was replaced then takes no part.
-    self = member_at(highest_number(members) + 1, address);
-    furnish(folder, await_admission(contact, self, replaced), self, /*emptied=*/!replaced.empty());
-  }
+  // A machine that returns after it was replaced then takes no part.
+  cluster::Address self = member_at(highest_number(members_in(status)) + 1, address);
+  const server::Invitation invitation = await_admission(contact, self, replaced);
+  furnish(folder, invitation, self, /*emptied=*/!replaced.empty());
   return fmt::format("This is {}. Start it with `strake serve {}`, and it will copy the database.",
                      self.name, folder.string());
 }

@@ -101,6 +101,53 @@ TEST_F(BadSector, InTheLogIsMended) {
   EXPECT_EQ(copies(c), 0);
 }
 
+TEST_F(BadSector, InTheLogCostsACopyIfWritingDoesNotHelp) {
+  const std::uint64_t size = cluster.options.store.segment_bytes;
+  while (log_of(c).forced.address % size + 2 * block_size > size) write(q, "1");
+  const std::uint64_t address = log_of(c).forced.address;
+  write(p, "1");
+  c.stop(Crash::kill);
+  const std::string segment = fmt::format("log/segment-{:016x}", address / size);
+  c.before_disk = [&](const SimDisk::Operation& operation) {
+    const auto is_bad = [&](const File::Read& read) {
+      return read.offset < address % size + 2 * block_size &&
+             address % size < read.offset + read.into.size();
+    };
+    return copies(c) == 0 && operation.name == segment &&
+           std::ranges::any_of(operation.reads, is_bad);
+  };
+  c.sound = false;
+  c.start();
+  EXPECT_TRUE(soon([&] { return copies(c) == 1; }));
+  expect_recovery();
+}
+
+class BadStretch : public ClusterStage {
+ protected:
+  BadStretch() : ClusterStage(large_slabs()) { cluster.settings.piece_bytes = limits::mib; }
+
+ private:
+  static ServerOptions large_slabs() {
+    ServerOptions options;
+    options.store.slab_bytes = limits::mib;
+    return options;
+  }
+};
+
+TEST_F(BadStretch, StopsNoCopyOnceItsPagesAreMended) {
+  write(p, std::string(500'000, 'p'));
+  for (int i = 0; i < 60; ++i) write(q, std::string(1500, 'q'));
+  restart(b);
+  pass(10s);
+  for (std::uint64_t block = 70; block < 100; ++block) {
+    b.disk().make_unreadable("pages/images", block * block_size);
+  }
+  c.stop(Crash::kill);
+  c.empty_disk();
+  expect_recovery();
+  EXPECT_EQ(notes(b, "cannot send"), 0);
+}
+
 class HungDisk : public ClusterStage {};
 
 TEST_F(HungDisk, OfACopysSourceMovesTheCopyToThePrimary) {

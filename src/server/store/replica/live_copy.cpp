@@ -3,10 +3,11 @@
 namespace strake::storage {
 namespace {
 
-constexpr int most_failed_reads = 16;  // In one piece. More are a failing disk.
+constexpr int most_failed_reads = 16;  // Then the whole disk may be failing.
 
 // A block that cannot be read comes as zeros. It may well be unused, and otherwise shows as damage.
-Buffer read_or_zero(File& file, std::uint64_t offset, std::uint64_t size) {
+Buffer read_or_zero(File& file, std::uint64_t offset, std::uint64_t size,
+                    const std::function<bool()>& disk_works) {
   const auto memory = std::make_shared<Blocks>();
   const auto bytes = memory->get(size);
   int failures = 0;
@@ -15,7 +16,7 @@ Buffer read_or_zero(File& file, std::uint64_t offset, std::uint64_t size) {
       file.read(std::array{File::Read{offset + at, bytes.subspan(at, count)}});
       return true;
     } catch (const DiskError&) {
-      if (++failures > most_failed_reads) throw;
+      if (++failures > most_failed_reads && !disk_works()) throw;
       std::ranges::fill(bytes.subspan(at, count), std::byte{});
       return false;
     }
@@ -119,7 +120,9 @@ std::optional<StorePiece> LiveCopy::read_piece() {
       stretches_.pop_front();
       return std::nullopt;
     }
-    piece.bytes = read_or_zero(*file, stretch.from, size);
+    piece.bytes = read_or_zero(*file, stretch.from, size, [&] {
+      return stretch.file == PageFile::name && parts_.contents.file.disk_works();
+    });
   }
   stretch.from += size;
   if (stretch.from == stretch.to) {

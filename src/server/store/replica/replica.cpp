@@ -9,19 +9,23 @@ using namespace storage;
 
 namespace {
 
-// Says whether it differed. A block that is right is left alone, since a crash could tear it.
+// Says whether it has become right. One that was is left alone, since a crash could tear it.
 bool mend_block(const Segments& segments, std::uint64_t address, Bytes wanted) {
   const auto file = segments.open(address);
   const std::uint64_t offset = address % segments.size();
   Blocks memory;
-  try {
-    if (std::ranges::equal(memory.read(*file, offset, block_size), wanted)) return false;
-  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): writing replaces a bad sector.
-  }
+  const auto is_right = [&] {
+    try {
+      return std::ranges::equal(memory.read(*file, offset, block_size), wanted);
+    } catch (const DiskError&) {
+      return false;  // Writing usually replaces a bad sector.
+    }
+  };
+  if (is_right()) return false;
   const auto aligned = memory.get(block_size);
   copy_bytes(wanted, aligned.data());
   file->write_forced(offset, aligned);
-  return true;
+  return is_right();
 }
 
 std::optional<LogPoint> mend_groups(const Segments& segments, const Identity& identity,
