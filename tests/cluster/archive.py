@@ -1,5 +1,6 @@
 """One archive that all members share."""
 
+import contextlib
 import ctypes
 import os
 from pathlib import Path
@@ -97,6 +98,24 @@ def test_a_commit_that_no_standby_got_is_not_archived():
     cluster.put("other", "later")
     cluster.await_status(is_healthy)
     assert restored("part") == "first"
+
+
+def test_a_restore_says_that_it_has_a_commit_that_no_standby_got():
+    cluster = archived_cluster()
+    _, second, third = cluster.roles()
+    unanswered = (strake.OutcomeUnknown, strake.Unavailable, strake.Conflict)
+    with contextlib.ExitStack() as freezes:
+        with contextlib.suppress(*unanswered):
+            tx = cluster.connect(timeout=2).begin()
+            tx.write(tx.lookup("part"), b"void")
+            for standby in second, third:
+                freezes.enter_context(standby.frozen())
+                os.waitid(os.P_PID, standby.process.pid, os.WSTOPPED | os.WNOWAIT)
+            tx.commit()
+        for machine in cluster.machines:
+            machine.kill()
+    said = cli("restore", "backup", "trial", "--archive", "share/archive").stderr
+    assert restored("part") == "first" or "may never have been acknowledged" in said, said
 
 
 def test_the_archive_has_each_commit_by_the_time_that_it_is_confirmed():

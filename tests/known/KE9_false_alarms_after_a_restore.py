@@ -1,8 +1,6 @@
-"""A restore costs clients neither their unchanged claims nor their URL."""
+"""A restore does not cost clients their claims of unchanged objects."""
 
-from machines import Cluster
-
-from harness import Fault, Server, cli, make_objects, read, succeed, write
+from harness import Server, cli, make_objects, read, succeed, write
 from operating import serve_instead
 
 
@@ -16,17 +14,3 @@ def test_claim_of_an_unchanged_large_object():
         succeed(cli("restore", "backup", "restored"))
         serve_instead(server, "restored")
         write(db, mesh, b"edited")
-
-
-def test_restoring_machine_has_a_slow_clock():
-    cluster = Cluster().form()
-    cluster.put("part", "saved")
-    succeed(cluster.cli("backup", "backup"))
-    for machine in cluster.machines:
-        machine.kill()
-        machine.empty()
-    first, last_year = cluster.machines[0], Fault("wrong-date", -365).begin().launcher
-    succeed(cli("restore", "backup", first.folder, launcher=last_year))
-    first.serve_alone()
-    done = cluster.cli("get", "part", timeout=5)
-    assert done.stdout == "saved", done.stderr

@@ -1,4 +1,5 @@
 // A restore or an adoption carries a database on under another history, in the same archive.
+#include "net/url.hpp"
 #include "operations/archive_fixture.hpp"
 
 namespace strake::test {
@@ -55,6 +56,46 @@ TEST_F(LaterHistory, IsNamedWithoutItsEndWhenItsNewestFileHasNoCommit) {
   earlier.pop_back();
   for (const CommitNumber file : earlier) fs::remove(folder / archive_file_name(file));
   EXPECT_THAT(restore(), fails(Exit{}, "cannot know whether history " + history));
+}
+
+TEST_F(LaterHistory, KE7KeepsItsUrlsThroughAnotherRestoreUntilTheKeysAreReplaced) {
+  replace_database({"restore", "--archive", archive, backup});
+  net::Url printed = net::Url::parse(run_strake({"url", server.folder()}).out);
+  ASSERT_TRUE(caught_up());
+  replace_database({"restore", "--archive", archive, backup});
+  EXPECT_THAT(run_at(printed.to_string(), {"status"}), succeeds());
+
+  ASSERT_TRUE(caught_up());
+  server.stop();
+  ASSERT_THAT(run_strake({"rekey", server.folder()}), succeeds());
+  server.start();
+  replace_database({"restore", "--archive", archive, backup});
+  printed.server_key = net::Url::parse(run_strake({"url", server.folder()}).out).server_key;
+  EXPECT_THAT(run_at(printed.to_string(), {"status"}), fails(denied, "secret"));
+}
+
+TEST_F(LaterHistory, KE9IsFollowedByAClustersClientsThoughItsClockIsBehind) {
+  replace_database({"restore", "--archive", archive, backup});
+  ASSERT_THAT(ask({"backup", target}), succeeds());
+  const fs::path noted = history_folder() / "generation";
+  net::Url url = net::Url::parse(server.url());
+  url.cluster = std::stoull(read_file(server.folder() / "generation"));
+  EXPECT_TRUE(eventually([&] { return fs::exists(noted); }));
+
+  const Faults faults;
+  faults.turn_on("clock", -3600);
+  server.set_flags({});
+  for (const Command& source : {Command{target}, Command{"--archive", archive, backup}}) {
+    server.stop();
+    fs::remove_all(server.folder());
+    Command restoring = faults.wrapper();
+    for (const Command& words : {strake_command({"restore"}), source, Command{server.folder()}}) {
+      restoring.insert(restoring.end(), words.begin(), words.end());
+    }
+    ASSERT_THAT(run(restoring), succeeds());
+    server.start();
+    EXPECT_THAT(run_at(url.to_string(), {"get", "empty"}), succeeds());
+  }
 }
 
 TEST_F(LaterHistory, IsNotNamedWithoutCommits) {

@@ -53,6 +53,15 @@ TEST_F(LeftHistory, EveryCallOfAConnectionThatMeetsItAgainIsRefused) {
   EXPECT_THAT(status()["sessions"], testing::SizeIs(1));
 }
 
+TEST_F(LeftHistory, KE8SoIsATransactionThatWasOpen) {
+  auto first = serve();
+  Transaction open = a.db.begin();
+  open.create_file("unsaved");
+  serve(std::move(first));
+  EXPECT_THAT([&] { open.create_file("another"); }, is_refused());
+  EXPECT_THAT([&] { open.commit(); }, is_refused());
+}
+
 TEST_F(LeftHistory, AnyOfSeveralIsRefusedAndForGood) {
   c.isolate();
   auto first = serve();

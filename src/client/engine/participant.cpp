@@ -76,7 +76,13 @@ Client::Current* Participant::current() {
 
 void Participant::raise_failure() const {
   failure_raised_ = footprint_.failure.has_value();
-  if (footprint_.failure) reword_(*footprint_.failure).raise();
+  if (!footprint_.failure) return;
+  client_mutex.assume_held();
+  // Its session ended before the connection knew why.
+  if (client_.went_back_ && footprint_.failure->cause == protocol::Cause::unavailable) {
+    client_.raise_if_barred();
+  }
+  reword_(*footprint_.failure).raise();
 }
 
 ClaimedObjects::State Participant::state() const {

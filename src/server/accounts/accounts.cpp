@@ -148,8 +148,16 @@ Credentials import_credentials(Accounts accounts) {
   return {keys, with_keys(std::move(accounts), keys)};
 }
 
-protocol::Credentials export_credentials(const Accounts& accounts) {
-  return {with_version({{"tls", accounts.server.tls}}), to_text(accounts)};
+protocol::Credentials export_credentials(const Accounts& accounts, std::uint64_t generation) {
+  Json keys = {{"tls", accounts.server.tls}};
+  if (generation != 0) keys["generation"] = generation;
+  return {with_version(std::move(keys)), to_text(accounts)};
+}
+
+std::uint64_t generation_in(const protocol::Credentials& exported) {
+  return parse_with(exported.keys, [](const Json& fields) {
+    return fields.value("generation", std::uint64_t{0});
+  });
 }
 
 Accounts parse_credentials(const protocol::Credentials& exported) {

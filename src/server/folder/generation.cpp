@@ -29,8 +29,14 @@ void succeed_cluster(const Directory& folder) {
   replace_file(folder, generation_file, std::to_string(generation_of(folder) + 1) + '\n');
 }
 
-void begin_generation(const Directory& folder) {
-  replace_file(folder, generation_file, std::to_string(next_generation(folder)) + '\n');
+// Clients take the very next generation for that of a cluster which was dissolved.
+void begin_generation(const Directory& folder, std::uint64_t known) {
+  raise_generation(folder, std::max(next_generation(folder), known + 2));
+}
+
+void raise_generation(const Directory& folder, std::uint64_t generation) {
+  if (generation <= generation_of(folder)) return;
+  replace_file(folder, generation_file, std::to_string(generation) + '\n');
 }
 
 }  // namespace strake

@@ -4,7 +4,8 @@
 // A folder's generation rises whenever an operator makes it the database's home: by `cluster init`,
 // `force` or `dissolve`, or by beginning a new history in it. A cluster's clients pass over a
 // server of an earlier generation than they know of. It is the time of that command, so that it
-// rises even if the command starts from a backup or an old folder.
+// rises even if the command starts from a backup or an old folder. Whatever the clock says, it is
+// past any that the folder, the backup or the archive knows of.
 namespace strake {
 
 inline constexpr const char* generation_file = "generation";
@@ -12,8 +13,11 @@ inline constexpr const char* generation_file = "generation";
 // Zero if there has been no such command, or its record is damaged.
 [[nodiscard]] std::uint64_t generation_of(const Directory& folder);
 [[nodiscard]] std::uint64_t next_generation(const Directory& folder);
-// Records that, for the time when the folder is no member's. Throws DiskError.
-void begin_generation(const Directory& folder);
+// Records that, or one past the `known` one of another folder, for the time when this is no
+// member's. Throws DiskError.
+void begin_generation(const Directory& folder, std::uint64_t known = 0);
+// For a history's folder in an archive. Throws DiskError.
+void raise_generation(const Directory& folder, std::uint64_t generation);
 // The same for `dissolve`, but it takes the very next number, which clients follow at once.
 void succeed_cluster(const Directory& folder);
 

@@ -6,6 +6,7 @@
 
 #include "base/mutex.hpp"
 #include "folder/errors.hpp"
+#include "folder/generation.hpp"
 #include "net/threads.hpp"
 #include "store/ownership.hpp"
 
@@ -94,14 +95,18 @@ class ArchiveWatch::Rounds {
     const Directory archive(archive_);
     require_live(archive, pedigree_);
     const auto own = archive.find_child(history_folder_name(pedigree_.history));
-    if (!own || (attendance_ && attendance_->is_at(*own))) return;
-    attendance_ = attend(*own);
-    require_live(archive, pedigree_);  // It may have waited for a takeover.
+    if (!own) return;
+    if (!attendance_ || !attendance_->is_at(*own)) {
+      attendance_ = attend(*own);
+      require_live(archive, pedigree_);  // It may have waited for a takeover.
+    }
+    raise_generation(*own, generation_);
   }
 
   const std::filesystem::path archive_;
   const Folder folder_;
   const Pedigree pedigree_;
+  const std::uint64_t generation_ = generation_of(folder_.directory());
   std::optional<PrivateFile> attendance_;
 
   Mutex mutex_;

@@ -88,7 +88,7 @@ core::HostReport ServerHealth::what_was_told() {
 }
 
 protocol::Credentials ServerHealth::credentials(const std::optional<Accounts>& accounts) {
-  return export_credentials(accounts ? *accounts : folder_.accounts());
+  return export_credentials(accounts ? *accounts : folder_.accounts(), generation_);
 }
 
 }  // namespace strake::server

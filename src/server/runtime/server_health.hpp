@@ -5,6 +5,7 @@
 #include "base/mutex.hpp"
 #include "core/host_services.hpp"
 #include "folder/folder.hpp"
+#include "folder/generation.hpp"
 #include "runtime/archive_gate.hpp"
 #include "runtime/thread_times.hpp"
 #include "runtime/watched_disk.hpp"
@@ -54,6 +55,7 @@ class ServerHealth final : public core::HostServices {
   void forget_failed_reads() STRAKE_REQUIRES(mutex_);
 
   const Folder& folder_;
+  const std::uint64_t generation_ = generation_of(folder_.directory());
   WatchedDisk& disk_;
   const Addition addition_;
   ArchiveGate archive_;

@@ -4,6 +4,7 @@
 
 #include "archive/succession.hpp"
 #include "backup/dating.hpp"
+#include "folder/generation.hpp"
 
 namespace strake::backup {
 namespace {
@@ -63,12 +64,28 @@ std::optional<Accounts> newest_accounts(const ArchiveReader& archive, AccountRep
   return replay.accounts();
 }
 
+std::vector<Extent> readable_extents(const Directory& folder, std::uint64_t history,
+                                     CommitNumber file) {
+  std::vector<Extent> extents;
+  try {
+    ArchiveFileReader reader(folder, history, file);
+    reader.drop_leading_parts();
+    while (const auto record = reader.next()) {
+      if (const auto* all = std::get_if<std::vector<Extent>>(&*record)) extents = *all;
+      if (const auto* grant = std::get_if<ExtentRecord>(&*record)) merge_grant(extents, *grant);
+    }
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): those so far are near the last.
+  }
+  return extents;
+}
+
 }  // namespace
 
 LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveReader& own,
                            const Manifest& backup, const AccountReplay& restored,
                            std::vector<std::string> doubts)
-    : backup_(backup),
+    : archive_(archive),
+      backup_(backup),
       accounts_(restored.accounts().value()),
       known_(digests_in(accounts_)),
       doubts_(std::move(doubts)) {
@@ -97,7 +114,24 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
     keep_revocations(span);
     note_additions(span);
   }
-  for (const Span& span : std::span(spans).subspan(1)) note_absences(span);
+  for (const Span& span : std::span(spans).subspan(1)) {
+    note_absences(span);
+    keep_urls(span);
+  }
+  note_predecessor(own.history());
+}
+
+// Each file begins with all the extents. What cannot be read is left to chance, and to the clock.
+void LaterChanges::note_predecessor(std::uint64_t history) {
+  try {
+    const Directory folder(archive_ / history_folder_name(history));
+    predecessors_.generation = std::max(predecessors_.generation, generation_of(folder));
+    std::vector<Extent>& extents = predecessors_.extents.emplace_back();
+    for (auto files = archived_files(folder); !files.empty() && extents.empty(); files.pop_back()) {
+      extents = readable_extents(folder, history, files.back());
+    }
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the accounts have the same doubt.
+  }
 }
 
 // Nothing unless it is a later history of this database.
@@ -105,6 +139,7 @@ std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& oth
   // With no accounts at all, as in format 1, it may be of this database.
   const auto first = first_accounts(other);
   if (first && !are_related(*first, accounts_)) return std::nullopt;
+  note_predecessor(other.history());
   std::vector<std::string> doubts;
   const auto newest = newest_accounts(other, {}, doubts);
   const std::string name = history_folder_name(other.history());
@@ -147,6 +182,19 @@ void LaterChanges::keep_revocations(const Span& span) {
     const auto rekeyed = span.newest.by_name.find(name);
     const bool same = rekeyed != span.newest.by_name.end() && rekeyed->second.salt == account.salt;
     account.verifiers = same ? rekeyed->second.verifiers : std::vector<std::string>();
+  }
+}
+
+// Each restore gives the accounts new secrets, which count until the keys are replaced.
+void LaterChanges::keep_urls(const Span& span) {
+  if (span.newest.server.tls != accounts_.server.tls) return;
+  for (auto& [name, account] : accounts_.by_name) {
+    const auto later = span.newest.by_name.find(name);
+    if (later == span.newest.by_name.end() || later->second.salt != account.salt) continue;
+    for (const std::string& verifier : later->second.verifiers) {
+      if (std::ranges::count(account.verifiers, verifier) == 0)
+        account.verifiers.push_back(verifier);
+    }
   }
 }
 

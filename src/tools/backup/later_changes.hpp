@@ -3,6 +3,7 @@
 
 #include "backup/account_replay.hpp"
 #include "backup/format.hpp"
+#include "backup/new_database.hpp"
 
 namespace strake::backup {
 
@@ -19,6 +20,8 @@ class LaterChanges {
   [[nodiscard]] const Accounts& accounts() const { return accounts_; }
   // They name each later history, and each later change to the accounts.
   [[nodiscard]] std::vector<std::string> warnings() const;
+  // Every history of the database counts here, whether or not it is later.
+  [[nodiscard]] const Predecessors& predecessors() const { return predecessors_; }
 
  private:
   // How one history's accounts changed, as far as the archive has it.
@@ -29,11 +32,15 @@ class LaterChanges {
   };
 
   [[nodiscard]] std::optional<Span> look_at(const ArchiveReader& other);
+  void note_predecessor(std::uint64_t history);
   void keep_revocations(const Span& span);
+  void keep_urls(const Span& span);
   void note_additions(const Span& span);
   void note_absences(const Span& span);
 
+  const std::filesystem::path archive_;
   const Manifest& backup_;
+  Predecessors predecessors_;
   Accounts accounts_;
   std::set<std::uint64_t> known_;  // Digests of the salts that need no naming as additions.
   std::vector<std::string> histories_;

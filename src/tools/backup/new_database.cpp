@@ -8,6 +8,7 @@
 #include "folder/generation.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
+#include "store/id_draw.hpp"
 
 namespace strake::backup {
 namespace {
@@ -111,17 +112,22 @@ void NewDatabase::expect_archive(const std::filesystem::path& archive) {
   state.write(folder_.directory());
 }
 
-void NewDatabase::finish(const Credentials& credentials) {
+void NewDatabase::finish(const Credentials& credentials, const Predecessors& predecessors) {
+  flush();
+  const std::vector<Extent> extents = store_.recovered_extents();
+  for (const ExtentRecord& drawn :
+       storage::draw_ids(extents, disk_.random(), predecessors.extents)) {
+    append(drawn);
+  }
   AccountRecord record = as_record(credentials.accounts);
   ++record.revision;
   await([&] { return store_.admit_accounts(record); });
   store_.append_accounts(std::move(record));
   stop();
   flush();
-  store_.draw_ids();
   store_.close();
   folder_.expect(Folder::completing_files());
-  begin_generation(disk_.directory());
+  begin_generation(disk_.directory(), predecessors.generation);
   Folder::complete(disk_.directory(), credentials.keys);
   folder_.keep();
 }

@@ -10,6 +10,12 @@
 
 namespace strake::backup {
 
+// What is known of the histories that a new one follows.
+struct Predecessors {
+  std::uint64_t generation = 0;  // The highest.
+  std::vector<std::vector<Extent>> extents;
+};
+
 // A database with a new history that is being filled. It has
 // no keys until finish(), so a crash leaves nothing that can be served, and a failure nothing at
 // all. For one thread. Calls throw DiskError or StorageFull.
@@ -36,7 +42,7 @@ class NewDatabase final : private LogDriver::Host {
   // Commands that change accounts then warn, until a server has reached an archive. No server takes
   // an empty folder at that path for a new one.
   void expect_archive(const std::filesystem::path& archive);
-  void finish(const Credentials& credentials);
+  void finish(const Credentials& credentials, const Predecessors& predecessors = {});
 
  private:
   Time now() override { return LeaseClock::now(); }

@@ -93,7 +93,9 @@ class Restorer {
   void look_ahead(const std::filesystem::path& archive, const ArchiveReader& own) {
     const LaterChanges later(archive, own, backup_, replay_, std::move(doubts_));
     accounts_ = later.accounts();
+    predecessors_ = later.predecessors();
     reached_.warnings = later.warnings();
+    note_unconfirmed(own);
     database_.expect_archive(archive);
   }
 
@@ -107,12 +109,26 @@ class Restorer {
     reached_.has_administrator = std::ranges::any_of(accounts.by_name, [](const auto& entry) {
       return entry.second.role == Role::administrator;
     });
-    database_.finish(import_credentials(std::move(accounts)));
+    predecessors_.generation =
+        std::max(predecessors_.generation, generation_in(backup_.inventory.credentials.value()));
+    database_.finish(import_credentials(std::move(accounts)), predecessors_);
     return reached_;
   }
 
  private:
   [[nodiscard]] bool arrived() const { return until_ == reached_.commit; }
+
+  // A cluster's primary writes the tail beside its standbys, and the end once they have answered.
+  void note_unconfirmed(const ArchiveReader& archive) {
+    const auto& end = archive.end();
+    if (!end || !end->lags) return;
+    const CommitNumber confirmed = std::max(end->through.number, backup_.inventory.commit);
+    if (reached_.commit <= confirmed) return;
+    reached_.warnings.push_back(fmt::format(
+        "the commits after {0} may never have been acknowledged, and the cluster may have aborted "
+        "them since. To leave them out, restore with --until {0}",
+        confirmed));
+  }
 
   void take_unlogged(const ArchiveReader& archive) {
     try {
@@ -159,6 +175,7 @@ class Restorer {
   AccountReplay replay_;
   std::vector<std::string> doubts_;   // Why that may lack changes.
   std::optional<Accounts> accounts_;  // What later changes have left of those.
+  Predecessors predecessors_;
   std::vector<Extent> extents_;
   NewDatabase database_;
 };
