@@ -6,8 +6,6 @@
 namespace strake::test {
 namespace {
 
-constexpr int halted = 19;  // An exit code.
-
 // The folder is as it was before the last confirmed commit, and nothing in it shows that.
 class OldDisk : public FaultyArchive {
  public:
