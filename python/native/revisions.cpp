@@ -5,8 +5,9 @@
 namespace strake::python {
 namespace {
 
+// It runs no Python code, in which a signal's handler would hide the commit.
 py::object from_revision(const Revision& revision) {
-  return invoke(value_class("Revision"), to_str(revision.name), revision.id);
+  return to_pair(value_class("Revision"), to_str(revision.name), py::int_(revision.id));
 }
 
 py::object create_revision(Handle<Database>& self, const Text& name) {

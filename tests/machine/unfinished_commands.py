@@ -2,7 +2,18 @@
 
 import subprocess
 
-from harness import BIN, HANG_TIME, MIB, Server, ending, make_objects, require, write
+from harness import (
+    BIN,
+    HANG_TIME,
+    MIB,
+    Fault,
+    Server,
+    ending,
+    make_objects,
+    patient_cli,
+    require,
+    write,
+)
 from relay import Relay
 
 INCOMPLETE = 23  # An exit code.
@@ -28,6 +39,19 @@ def test_revert_in_parts():
     sizes = db.view(lambda view: [view.size(first), view.size(second)])
     require(sizes == [32 * MIB, 3], "one part of two to be reverted")
     assert code == INCOMPLETE, output
+
+
+def test_revert_whose_first_part_is_not_answered():
+    stall = Fault("pause", "log/")
+    server = Server(launcher=stall.launcher)
+    db = server.connect(timeout=HANG_TIME)
+    [part] = make_objects(db)
+    db.create_revision("A")
+    write(db, part, b"new")
+    stall.begin()
+    command = "revert", "parts", "--to", "A", "--in-parts", "--timeout", "1", "--url", server.url
+    done = patient_cli(*command)
+    assert done.returncode == INCOMPLETE, done.stderr
 
 
 def test_giving_up_what_is_set_aside():

@@ -32,6 +32,15 @@ TEST_F(KeptCheckOuts, ABackupHasThemAndADumpDoesNot) {
   EXPECT_THAT(Database::connect(url_of_admin()).check_outs(), testing::IsEmpty());
 }
 
+TEST_F(KeptCheckOuts, KA11OneThatARestoreUndidRefusesItsConnectionsSaves) {
+  std::ignore = ana.check_out(parts[0]);
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  std::ignore = ana.check_out(parts[1]);
+  replace_database({"restore", backup});
+  set(ana, parts[0], "yes");
+  EXPECT_THROW(set(ana, parts[1], "no"), ClaimLost);
+}
+
 TEST_F(KeptCheckOuts, AnArchiveCarriesThemAndAppliesEachAddOnce) {
   const ObjectId total = parts[1000];
   const auto add = [&] {

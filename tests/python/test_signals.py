@@ -185,6 +185,13 @@ class LateSignals(ServerTest):
             outcome = db.outcome(doubt.id).outcome if doubt else strake.Outcome.aborted
             self.assertEqual(outcome == strake.Outcome.committed, state() != before, last)
 
+    def test_md9_no_handler_can_run_between_a_revisions_commit_and_its_return(self):
+        entered = []
+        sys.setprofile(lambda frame, event, _: event == "call" and entered.append(frame.f_code))
+        self.db.create_revision("A")
+        sys.setprofile(None)
+        self.assertEqual(entered, [])
+
 
 class HiddenWaits(ServerTest):
     def test_r2_a_wait_of_the_librarys_own_fails_the_transaction_too(self):

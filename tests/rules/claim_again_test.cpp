@@ -18,6 +18,12 @@ class ClaimAgain : public Stage {
     EXPECT_EQ(truth(id), before);
   }
 
+  // So that only the rules on telling and on heirs can refuse it.
+  void expect_refused_though_read(ObjectId id) {
+    a.read(id);
+    expect_refused(id);
+  }
+
   // The guide's way to save after a loss.
   void merge(std::initializer_list<ObjectId> ids) {
     for (const ObjectId id : ids) a.read(id);
@@ -32,7 +38,7 @@ TEST_F(ClaimAgain, AWiderClaimInheritsTheCheckUntilItHasCausedClaimLost) {
   const Claim wider = a.db.claim(std::array{p, q, r});
   EXPECT_TRUE(wider.held());
   a.write({r}, "A");
-  expect_refused(p);
+  expect_refused_though_read(p);
   merge({p, q});
 }
 
@@ -40,7 +46,7 @@ TEST_F(ClaimAgain, ItInheritsTheCheckUntilHeldHasSaidFalse) {
   const Claim again = a.db.claim(p);
   EXPECT_FALSE(lost.held());
   merge({p});
-  expect_refused(q);
+  expect_refused_though_read(q);
 }
 
 TEST_F(ClaimAgain, ItInheritsTheCheckUntilTheLostClaimIsReleased) {
@@ -55,7 +61,7 @@ TEST_F(ClaimAgain, ItKeepsTheCheckOfAClaimThatItIsAssignedTo) {
   restart_server();
   lost = a.db.claim(std::array{p, r});
   a.write({q}, "no longer claimed");
-  expect_refused(p);
+  expect_refused_though_read(p);
   merge({p});
 }
 
@@ -66,8 +72,8 @@ TEST_F(ClaimAgain, ClaimLostFromAnOlderAndWiderClaimDoesNotTellOfALaterOne) {
   restart_server();
   b.write({p}, "B again");
   of_p = a.db.claim(p);
-  expect_refused(q);
-  expect_refused(p);
+  expect_refused_though_read(q);
+  expect_refused_though_read(p);
   merge({p});
 }
 
@@ -77,7 +83,7 @@ TEST_F(ClaimAgain, AnInheritedCheckEndsWithTheLastClaimOfTheObject) {
   lost = {};
   second = {};
   a.write({p}, "A");
-  expect_refused(q);
+  expect_refused_though_read(q);
 }
 
 TEST_F(ClaimAgain, TheLossOfTheHeirTellsOfTheEarlierLossToo) {
@@ -92,18 +98,18 @@ TEST_F(ClaimAgain, TheLossOfTheHeirTellsOfTheEarlierLossToo) {
 
 TEST_F(ClaimAgain, BeingToldEndsNothingWithoutANewClaim) {
   EXPECT_FALSE(lost.held());
-  expect_refused(p);
-  expect_refused(p);
+  expect_refused_though_read(p);
+  expect_refused_though_read(p);
 }
 
 TEST_F(ClaimAgain, AClaimThatIsDroppedUnusedEndsNothing) {
-  expect_refused(p);
+  expect_refused_though_read(p);
   std::ignore = a.db.claim(p);
-  expect_refused(p);
+  expect_refused_though_read(p);
 }
 
 TEST_F(ClaimAgain, NorDoesOneThatIsInterruptedAtAnyStep) {
-  expect_refused(p);
+  expect_refused_though_read(p);
   a.station.route.least_delay = a.station.route.most_delay = 10ms;
   int interrupted = 0;
   for (Duration delay = 0ms; delay < 100ms; delay += 5ms) {
@@ -116,13 +122,13 @@ TEST_F(ClaimAgain, NorDoesOneThatIsInterruptedAtAnyStep) {
       ++interrupted;
     }
     a.station.interrupted = false;
-    expect_refused(p);
+    expect_refused_though_read(p);
   }
   EXPECT_GT(interrupted, 0);
 }
 
 TEST_F(ClaimAgain, ASaveOrAReleaseOfTheNewClaimEndsTheCheckForGood) {
-  expect_refused(p);
+  expect_refused_though_read(p);
   {
     const Claim dropped = a.db.claim(p);
     merge({p});
@@ -136,9 +142,9 @@ TEST_F(ClaimAgain, ASaveOrAReleaseOfTheNewClaimEndsTheCheckForGood) {
 
 TEST_F(ClaimAgain, ReleasingTheClaimThatWasRefusedLeavesTheCheck) {
   Claim wider = a.db.claim(std::array{p, r});
-  expect_refused(p);
+  expect_refused_though_read(p);
   wider.release();
-  expect_refused(p);
+  expect_refused_though_read(p);
 }
 
 TEST_F(ClaimAgain, EitherOfTwoNewClaimsIsEnough) {
@@ -263,6 +269,50 @@ TEST_F(ClaimAgain, KA10AnotherThreadsMergeLeavesTheEditorsDraftChecked) {
   lost = a.db.claim(p);
   expect_refused(p);
   merge({p});
+}
+
+TEST_F(ClaimAgain, KA10TheLossOfAnHeirTellsNoClaimThatStillLives) {
+  const Claim second = a.db.claim(p);
+  restart_server();
+  pass(2 * lease);
+  EXPECT_FALSE(second.held());
+  const Claim third = a.db.claim(p);
+  expect_refused_though_read(p);
+  merge({p});
+}
+
+TEST_F(ClaimAgain, MD2AThreadThatRenewsTheClaimDoesNotReadForTheEditor) {
+  on_another_thread([&] {
+    EXPECT_FALSE(lost.held());
+    lost = a.db.claim(p);
+    a.read(p);
+  });
+  expect_refused(p);
+  a.db.view([&](View& view) { return view.read_range(p, 0, {}); });
+  expect_refused(p);
+  merge({p});
+}
+
+TEST_F(ClaimAgain, MD3ASaveThatIsRefusedEndsNoCheck) {
+  EXPECT_FALSE(lost.held());
+  {
+    const Claim again = a.db.claim(std::array{p, q});
+    a.read(p);
+    EXPECT_THROW(a.write({p, q}, "draft"), ClaimLost);
+  }
+  b.write({p}, "B again");
+  expect_refused(p);
+}
+
+TEST_F(ClaimAgain, MD7AfterOneTaskHasMergedOthersMaySave) {
+  Claim again;
+  on_another_thread([&] {
+    expect_refused(p);
+    again = a.db.claim(p);
+    merge({p});
+  });
+  on_another_thread([&] { a.write({p}, "painted"); });
+  EXPECT_EQ(truth(p), "painted");
 }
 
 TEST_F(ClaimAgain, AnInheritedCheckPassesWhatNobodyElseHasChanged) {

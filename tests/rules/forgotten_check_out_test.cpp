@@ -78,6 +78,41 @@ TEST_F(ForgottenCheckOut, KA11OneThatAnotherToolCheckedInRefusesNothing) {
   save(p);
 }
 
+TEST_F(ForgottenCheckOut, MD1NorDoesItAfterARestartOrAmongMany) {
+  for (std::size_t i = 0; i < 600; ++i) {
+    const ObjectId part = ana.update([&](Transaction& txn) { return txn.create(file, {}); });
+    other_tool.check_in(ana.check_out(part));
+  }
+  other_tool.check_in(ana.check_out(q));
+  restart_server();
+  pass(20s);
+  save(q);
+  ana.update([](Transaction& txn) { txn.drop_file("p"); });
+}
+
+TEST_F(ForgottenCheckOut, MD1TheNewestAreKeptOnceThereAreTooMany) {
+  for (int i = 0; i < 4100; ++i) c.db.forget_check_out(other_tool.check_out(q));
+  forget(ana.check_out(p));
+  restart_server();
+  for (int i = 0; i < 10; ++i) c.db.forget_check_out(other_tool.check_out(q));
+  restart_server();
+  expect_refused(p);
+  EXPECT_THAT(c.db.check_outs(), testing::IsEmpty());
+}
+
+TEST_F(ForgottenCheckOut, MD8CheckingOutItsFileUnawaresExcusesNothing) {
+  forget(ana.check_out(p));
+  ana.check_in(ana.check_out(file));
+  expect_refused(p);
+}
+
+TEST_F(ForgottenCheckOut, MD10ACheckOutBesideAFilesTakesOneRoundTrip) {
+  std::ignore = ana.check_out(file);
+  const std::uint64_t before = ana.counters().round_trips;
+  std::ignore = ana.check_out(q);
+  EXPECT_EQ(ana.counters().round_trips, before + 1);
+}
+
 TEST_F(ForgottenCheckOut, KA11OneThatWasNotAnsweredCountsOnlyIfItWasTaken) {
   for (const auto& [lost, id] : {std::pair(to_server, p2), std::pair(to_client, p)}) {
     station.route.hold(lost);
@@ -93,7 +128,7 @@ TEST_F(ForgottenCheckOut, KA11OneThatWasNotAnsweredCountsOnlyIfItWasTaken) {
   expect_refused(p);
 }
 
-TEST_F(ForgottenCheckOut, KA11IsFoundAmongMoreThanACommitCanName) {
+TEST_F(ForgottenCheckOut, KA11IsFoundAmongMany) {
   const FileId other = ana.view([](View& view) { return view.file("q").value(); });
   for (std::size_t i = 0; i < limits::required_check_outs / 2; ++i)
     std::ignore = ana.check_out(other);

@@ -101,8 +101,8 @@ TEST_F(LostClaim, W2EndsWithAReleaseOrWithClaimLostAndAnotherClaim) {
   restart_server();
   b.write({p, q}, "B");
   const Claim again = a.db.claim(p);
-  EXPECT_THROW(a.write({p}, "A"), ClaimLost);
   a.read(p);
+  EXPECT_THROW(a.write({p}, "A"), ClaimLost);
   a.write({p}, "A");
   EXPECT_THROW(a.write({q}, "A"), ClaimLost);
   first.release();

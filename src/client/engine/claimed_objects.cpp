@@ -44,9 +44,8 @@ bool ClaimedObjects::Known::differs_from(const Digest& found) const {
 
 bool ClaimedObjects::Known::is_known_to(Thread thread, const Digest& found) const {
   const auto reader = std::ranges::find(readers, thread, &Reader::thread);
-  const bool has_read = reader != readers.end();
-  if (has_read && reader->newest.digest == found) return true;
-  return !differs_from(found) && (!merged || (has_read && reader->merged));
+  if (reader != readers.end() && reader->newest.digest == found) return true;
+  return !differs_from(found) && !merged;
 }
 
 ClaimedObjects::Digest ClaimedObjects::digest_of(const std::optional<Object>& object,
@@ -118,10 +117,9 @@ bool ClaimedObjects::any_lost(const IsHeld& is_held) const {
 
 void ClaimedObjects::remove(protocol::Key claim, Parting parting,
                             std::optional<std::uint64_t> held_in, Thread thread) noexcept {
-  Claim* gone = find_in(claims_, claim);
+  const Claim* gone = find_in(claims_, claim);
   if (gone == nullptr) return;
   const bool released = parting == Parting::released;
-  if (!released) gone->thread = thread;
   ++now_;
   for (const ObjectId id : gone->objects) {
     Known* own = find_in(known_, Entry{id, claim});
@@ -296,6 +294,9 @@ void ClaimedObjects::apply(const OwnCommit& commit, const std::optional<Verdict>
   for (const auto& [entry, digest] : commit.changes) {
     if (auto* known = find_in(known_, entry)) {
       known->expected = {state, verdict ? digest : unknown_object};
+      if (!verdict || known->ends_with != commit.id) continue;
+      ++now_;
+      end(entry, *known);
     }
   }
 }
@@ -312,19 +313,27 @@ std::vector<ClaimedObjects::Entry> ClaimedObjects::to_check(std::span<const Redo
   return entries;
 }
 
-bool ClaimedObjects::admit(const Entry& entry, const Digest& found, Moment began, Thread saver) {
+bool ClaimedObjects::admit(const Entry& entry, const Digest& found, const Save& save) {
   Known& known = known_.at(entry);
   const Claim& lost = claims_.at(entry.second);
-  const auto ends_it = [&](const Entry& heir) { return is_ended_by(heir, entry, found, saver); };
-  if (lost.told <= began && any_heir(entry, began, ends_it)) {
-    ++now_;
-    end(entry, known);
+  const auto ends_it = [&](const Entry& heir) {
+    return is_ended_by(heir, entry, found, save.thread);
+  };
+  if (lost.told <= save.began && any_heir(entry, save.began, ends_it)) {
+    known.ends_with = save.id;
     return true;
   }
-  if (!known.merged && !known.differs_from(found)) return true;
-  const Moment told = saver == lost.thread ? lost.own_thread_told : lost.told;
-  if (began < told || !has_heir(entry, began) || !known.is_known_to(saver, found)) return false;
-  known.merged = std::ranges::find(known.readers, saver, &Reader::thread)->merged = true;
+  const bool is_own = save.thread == lost.thread;
+  if (!known.differs_from(found) && (!known.merged || !is_own)) return true;
+  if (save.began < (is_own ? lost.own_thread_told : lost.told) || !has_heir(entry, save.began) ||
+      !known.is_known_to(save.thread, found)) {
+    return false;
+  }
+  if (is_own) {
+    known.ends_with = save.id;
+  } else {
+    known.merged = true;
+  }
   return true;
 }
 

@@ -49,6 +49,11 @@ class ClaimedObjects {
   using Moment = std::uint64_t;
   using Thread = const void*;  // As from Link::thread().
   using Entry = std::pair<ObjectId, protocol::Key>;
+  struct Save {
+    TransactionId id;
+    Moment began = 0;
+    Thread thread{};
+  };
   enum class Parting : std::uint8_t { released, dropped };
   // What a commit leaves under an id.
   using Written = std::function<std::optional<Object>(ObjectId)>;
@@ -92,8 +97,8 @@ class ClaimedObjects {
   // out in `session`.
   [[nodiscard]] std::vector<Entry> to_check(std::span<const Redo> parts, Moment began,
                                             std::uint64_t session, const IsHeld& is_held) const;
-  // Whether one of those lets that commit, by `saver`, replace what the object holds now.
-  [[nodiscard]] bool admit(const Entry& entry, const Digest& found, Moment began, Thread saver);
+  // Whether one of those lets that commit replace what the object holds now.
+  [[nodiscard]] bool admit(const Entry& entry, const Digest& found, const Save& save);
 
  private:
   static constexpr Moment not_yet = ~Moment{0};
@@ -111,8 +116,7 @@ class ClaimedObjects {
   };
   struct Reader {
     Thread thread{};
-    Version newest;       // That it has read.
-    bool merged = false;  // It has since been let save over another's change.
+    Version newest;  // That it has read.
   };
   struct Known {
     [[nodiscard]] bool differs_from(const Digest& found) const;
@@ -122,10 +126,12 @@ class ClaimedObjects {
     std::optional<Version> expected;  // Nothing until the object has been read.
     Sightings sightings;
     std::vector<Reader> readers;
-    bool merged = false;      // By any of those, so `expected` has another's change in it.
-    Moment given = not_yet;   // The program has the claim from then...
-    Moment parted = not_yet;  // ...until then.
-    Moment ended = not_yet;   // Commits that begin from then on do not check it.
+    // Another thread than the claim's has merged a change, which the claim's may not know of.
+    bool merged = false;
+    std::optional<TransactionId> ends_with;  // If that commits.
+    Moment given = not_yet;                  // The program has the claim from then...
+    Moment parted = not_yet;                 // ...until then.
+    Moment ended = not_yet;                  // Commits that begin from then on do not check it.
     // The session that seemed to have it at its parting. A commit that this takes proves it right.
     std::optional<std::uint64_t> held_in;
   };
@@ -133,7 +139,7 @@ class ClaimedObjects {
     std::vector<ObjectId> objects;
     std::size_t hash = 0;     // Of those.
     std::size_t entries = 0;  // In `known_`.
-    Thread thread{};          // That took it, or else that dropped it.
+    Thread thread{};          // That took it.
     Moment told = not_yet;
     Moment own_thread_told = not_yet;
   };

@@ -219,10 +219,7 @@ class Client final : private Link::Listener {
   [[nodiscard]] std::optional<ObjectId> covered(Lock& lock, const TakenCheckOuts::Taken& taken,
                                                 const TakenCheckOuts::Objects& written)
       STRAKE_REQUIRES(client_mutex);
-  // Those of the check-outs that the server no longer has.
-  [[nodiscard]] std::vector<CheckOutNumber> ended_among(Lock& lock,
-                                                        std::vector<CheckOutNumber> numbers)
-      STRAKE_REQUIRES(client_mutex);
+  void look_for_ended_check_outs(Lock& lock) STRAKE_REQUIRES(client_mutex);
 
   std::unique_ptr<Link> link_;
   const Settings settings_;

@@ -5,13 +5,10 @@
 
 namespace strake::client {
 
-std::vector<CheckOutNumber> Client::ended_among(Lock& lock, std::vector<CheckOutNumber> numbers) {
-  if (numbers.empty()) return numbers;
+void Client::look_for_ended_check_outs(Lock& lock) {
+  const HashSet<CheckOutNumber> asked = check_outs_.numbers();
   const auto listed = insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{});
-  HashSet<CheckOutNumber> present;
-  for (const protocol::CheckedOut& one : listed.all) present.insert(one.number);
-  std::erase_if(numbers, [&](CheckOutNumber number) { return present.contains(number); });
-  return numbers;
+  check_outs_.note_listing(asked, listed, counters_.restores);
 }
 
 std::optional<ObjectId> Client::covered(Lock& lock, const TakenCheckOuts::Taken& taken,
@@ -33,9 +30,20 @@ void Client::take_check_out(const protocol::TakeCheckOut& take,
   TakenCheckOuts::Pending pending = TakenCheckOuts::prepare(take);
   TakenCheckOuts::Taken& taken = pending.front();
   Lock lock(mutex_);
+  const auto is_repeated = [&](const TakenCheckOuts::Taken* one) {
+    return !one->gone && !one->lost && TakenCheckOuts::overlap(one->cover, taken.cover);
+  };
+  if (std::ranges::any_of(check_outs_.near(taken.cover), is_repeated))
+    look_for_ended_check_outs(lock);
+  // A file's check-out is no answer to the loss of an object's, or the reverse, unless that is
+  // known.
   std::vector<CheckOutNumber> earlier;
-  for (const auto* near : check_outs_.near(taken.cover)) earlier.push_back(near->number);
-  earlier = ended_among(lock, std::move(earlier));
+  for (const auto* near : check_outs_.near(taken.cover)) {
+    if (near->lost || (near->gone && TakenCheckOuts::overlap(near->cover, taken.cover))) {
+      earlier.push_back(near->number);
+    }
+  }
+  const std::uint64_t restores = counters_.restores;
   lock.unlock();
   std::exception_ptr unanswered;
   try {
@@ -46,6 +54,7 @@ void Client::take_check_out(const protocol::TakeCheckOut& take,
   }
   taken.number = take.number;
   lock.lock();
+  taken.restores = unanswered ? restores : counters_.restores;
   check_outs_.add(pending);
   if (unanswered) std::rethrow_exception(unanswered);
   try {

@@ -1,9 +1,8 @@
 #include "engine/taken_check_outs.hpp"
 
 namespace strake::client {
-namespace {
 
-bool may_overlap(const TakenCheckOuts::Cover& one, const TakenCheckOuts::Cover& other) {
+bool TakenCheckOuts::overlap(const Cover& one, const Cover& other) {
   const auto* fewer = &one.objects;
   const auto* more = &other.objects;
   if (fewer->size() > more->size()) std::swap(fewer, more);
@@ -11,13 +10,9 @@ bool may_overlap(const TakenCheckOuts::Cover& one, const TakenCheckOuts::Cover& 
     const ObjectSet* others = find_in(*more, page.first);
     return others != nullptr && others->overlap(page.second);
   };
-  return (!one.files.empty() && !other.objects.empty()) ||
-         (!other.files.empty() && !one.objects.empty()) ||
-         std::ranges::any_of(one.files, [&](FileId file) { return other.files.contains(file); }) ||
+  return std::ranges::any_of(one.files, [&](FileId file) { return other.files.contains(file); }) ||
          std::ranges::any_of(*fewer, shares_objects);
 }
-
-}  // namespace
 
 TakenCheckOuts::Pending TakenCheckOuts::prepare(const protocol::TakeCheckOut& take) {
   Pending pending(1);
@@ -32,6 +27,33 @@ TakenCheckOuts::Pending TakenCheckOuts::prepare(const protocol::TakeCheckOut& ta
 
 void TakenCheckOuts::remove(CheckOutNumber number) noexcept {
   all_.remove_if([&](const Taken& taken) { return taken.number == number; });
+}
+
+void TakenCheckOuts::remove(const HashSet<CheckOutNumber>& gone) noexcept {
+  if (!gone.empty())
+    all_.remove_if([&](const Taken& taken) { return gone.contains(taken.number); });
+}
+
+HashSet<CheckOutNumber> TakenCheckOuts::numbers() const {
+  HashSet<CheckOutNumber> numbers;
+  for (const Taken& taken : all_) {
+    if (!taken.doubt) numbers.insert(taken.number);
+  }
+  return numbers;
+}
+
+void TakenCheckOuts::note_listing(const HashSet<CheckOutNumber>& asked,
+                                  const protocol::CheckOuts& listed, std::uint64_t restores) {
+  HashSet<CheckOutNumber> present;
+  for (const protocol::CheckedOut& one : listed.all) present.insert(one.number);
+  for (Taken& taken : all_) {
+    if (!asked.contains(taken.number)) continue;
+    const bool was_gone = std::exchange(taken.gone, !present.contains(taken.number));
+    // A restore leaves no mark of those that it undoes.
+    if (std::exchange(taken.restores, restores) != restores && taken.gone && !was_gone)
+      taken.lost = true;
+  }
+  list_at_ = std::max(fewest_to_list, 2 * all_.size());
 }
 
 void TakenCheckOuts::renew(CheckOutNumber ended, const Cover& cover) {
@@ -59,7 +81,10 @@ TakenCheckOuts::Taken* TakenCheckOuts::find(CheckOutNumber number) {
 std::vector<TakenCheckOuts::Taken*> TakenCheckOuts::near(const Cover& cover) {
   std::vector<Taken*> found;
   for (Taken& taken : all_) {
-    if (may_overlap(taken.cover, cover)) found.push_back(&taken);
+    if ((!taken.cover.files.empty() && !cover.objects.empty()) ||
+        (!cover.files.empty() && !taken.cover.objects.empty()) || overlap(taken.cover, cover)) {
+      found.push_back(&taken);
+    }
   }
   return found;
 }

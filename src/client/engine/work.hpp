@@ -270,6 +270,7 @@ class Work {
   HashSet<PageId> pages_added_to_;
   HashMap<ObjectId, Sum> sums_;
   std::optional<protocol::CheckOutTerms> check_out_terms_;
+  HashSet<CheckOutNumber> gone_check_outs_;  // Of those that it relies on.
   std::optional<protocol::RevisionChange> revision_change_;
   HashMap<FileId, OpenPage> open_pages_;
   SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.

@@ -26,12 +26,20 @@ void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
   if (taken.empty()) return;
   const TakenCheckOuts::Cover written = written_by(parts);
   settle_check_outs(lock, written);
+  const auto predates_a_restore = [restores = client_.counters_.restores](const auto* one) {
+    return one->restores != restores;
+  };
+  if (taken.is_due_for_a_listing() ||
+      std::ranges::any_of(taken.near(written), predates_a_restore)) {
+    client_.look_for_ended_check_outs(lock);
+  }
   std::vector<CheckOutNumber> numbers;
   for (const auto* near : taken.near(written)) {
     const bool required =
         check_out_terms_ && std::ranges::count(check_out_terms_->required, near->number) > 0;
     if (!near->lost && !required) numbers.push_back(near->number);
   }
+  std::ranges::sort(numbers);
   // These are known to have ended, so the server is asked only about those that do cover a write.
   std::erase_if(numbers, [&](CheckOutNumber number) {
     client_mutex.assume_held();
@@ -39,20 +47,15 @@ void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
     if (one == nullptr) return true;
     return one->has_ended() && !client_.covered(lock, TakenCheckOuts::Taken(*one), written.objects);
   });
-  // One that stands after the transaction's reads has kept others from what that writes.
-  const auto room = [&] {
-    return (limits::required_check_outs - check_out_terms().required.size()) / 2;
-  };
-  if (!numbers.empty() && numbers.size() > room()) {
-    numbers = client_.ended_among(lock, std::move(numbers));
+  for (const auto* near : taken.near(written)) {
+    if (near->gone && std::ranges::binary_search(numbers, near->number))
+      gone_check_outs_.insert(near->number);
   }
-  for (const CheckOutNumber number : numbers) {
-    if (room() > 0) {
-      check_out_terms().rely_on(number);
-    } else if (auto* ended = taken.find(number)) {
-      ended->lost = true;
-    }
+  if (numbers.size() > protocol::CheckOutTerms::most_relied_on) {
+    throw LimitExceeded(
+        "this connection has taken too many check-outs that others checked in: connect again");
   }
+  for (const CheckOutNumber number : numbers) check_out_terms().rely_on(number);
   check_lost_check_outs(lock, written);
   participant_.raise_failure();
 }

@@ -56,8 +56,10 @@ struct BreakCheckOut {
 struct CheckOutTerms {
   using Change = std::variant<TakeCheckOut, CheckIn, BreakCheckOut>;
 
-  // The commit is to fail only if the check-out is gone, and not known to have been checked in. The
-  // failure's `holder` is then its number.
+  static constexpr std::size_t most_relied_on = 200'000;  // Over twice as many as can stand.
+
+  // The commit is to fail only if the check-out has been forgotten. The failure's `holder` is then
+  // its number.
   void rely_on(CheckOutNumber number) { required.insert(required.end(), 2, number); }
 
   // It fails unless they stand, and are its account's. One that comes twice running is only relied

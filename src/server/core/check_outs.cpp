@@ -13,6 +13,11 @@ CheckOutNumber number_in(const protocol::CheckOutTerms::Change& change) {
   return std::visit([](const auto& any) { return any.number; }, change);
 }
 
+bool forgets(const protocol::CheckOutTerms::Change& change) {
+  const auto* order = std::get_if<protocol::BreakCheckOut>(&change);
+  return order != nullptr && order->forget;
+}
+
 // What a check-out covers on each page, be it through a file.
 class Coverage {
  public:
@@ -123,7 +128,9 @@ bool may_replace(const Session& session, const PageRedo& redo, const SpaceMap& s
 void require_sound(const protocol::CheckOutTerms& terms, bool has_redo) {
   using coherence::require;
   using protocol::ObjectRun;
-  require(terms.required.size() <= limits::required_check_outs, "it requires too many check-outs");
+  require(terms.required.size() <=
+              limits::required_check_outs + (2 * protocol::CheckOutTerms::most_relied_on),
+          "it requires too many check-outs");
   if (!terms.change) return;
   require(!has_redo, "it changes both objects and a check-out");
   const auto* take = std::get_if<protocol::TakeCheckOut>(&*terms.change);
@@ -155,6 +162,7 @@ CheckOuts::CheckOuts(CheckOutTable& table, Store& store, const Sessions& session
 
 void CheckOuts::load(const Page& page) {
   auto found = sound_check_outs(page, space_);
+  forgotten_.load(found);
   while (!table_.empty()) table_.erase(table_.all().begin()->first);
   for (auto& [slot, check_out] : found) table_.insert(slot, std::move(check_out));
   unreadable_.reset();
@@ -236,7 +244,7 @@ std::optional<Ruling> CheckOuts::rule_on(Transaction& transaction,
   for (const Transaction* writer : partly_logged) {
     if (after && Coverage(*after, space_).meets(*writer)) return Admission::page_awaited;
   }
-  std::vector<Redo> parts{redo_for(number_in(*change), after)};
+  std::vector<Redo> parts{redo_for(*change, after)};
   const Admission admission = store_.admit(parts);
   if (admission == Admission::granted) transaction.parts = std::move(parts);
   return admission;
@@ -255,16 +263,10 @@ void CheckOuts::on_logged(Transaction& transaction, CommitNumber commit) {
     if (table_.find(number) != nullptr) table_.erase(slot);
     if (own->after) table_.insert(slot, std::move(*own->after));
     table_.note_change(number, commit);
-    if (std::holds_alternative<protocol::CheckIn>(*own->terms.change)) remember_check_in(number);
+    if (forgets(*own->terms.change)) forgotten_.add(number);
   } else if (const PageRedo* replacement = replacement_in(transaction)) {
     load(page_left_by(*replacement));
   }
-}
-
-void CheckOuts::remember_check_in(CheckOutNumber number) {
-  constexpr std::size_t generation = 50'000;
-  if (checked_in_.size() == generation) checked_in_earlier_ = std::exchange(checked_in_, {});
-  checked_in_.insert(number);
 }
 
 std::optional<Failure> CheckOuts::unmet(const Session& session,
@@ -274,8 +276,7 @@ std::optional<Failure> CheckOuts::unmet(const Session& session,
     const CheckedOut* found = table_.find(number);
     if (next != terms.required.end() && *next == number) {
       ++next;
-      if (found != nullptr || checked_in_.contains(number) || checked_in_earlier_.contains(number))
-        continue;
+      if (!forgotten_.contains(number)) continue;
       return table_.once_durable(
           number, {Cause::claim_lost, "a check-out has ended", {}, std::to_string(number)});
     }
@@ -372,18 +373,22 @@ Failure CheckOuts::no_such(CheckOutNumber number) const {
                            number)});
 }
 
-Redo CheckOuts::redo_for(CheckOutNumber number, const After& after) const {
+Redo CheckOuts::redo_for(const protocol::CheckOutTerms::Change& change, const After& after) const {
+  const CheckOutNumber number = number_in(change);
   const CheckOutSlot slot = table_.slot_for(number);
   RedoBuilder redo;
   std::map<CheckOutSlot, const CheckedOut*> to_put;
   if (store_.is_damaged(check_out_page)) {  // The table has all that the page has lost.
     redo.clear(check_out_page);
     for (const auto& [other, check_out] : table_.all()) to_put[other] = check_out.get();
+    for (const auto& [other, mark] : forgotten_.marks()) to_put[other] = &mark;
     to_put.erase(slot);
   } else if (!after) {
     erase_check_out(redo, slot, *table_.find(number));
   }
   if (after) to_put[slot] = &*after;
+  const auto [mark_slot, new_mark] = forgotten_.next_mark(number);
+  if (forgets(change)) to_put[mark_slot] = &new_mark;
   for (const auto& [place, check_out] : to_put) put_check_out(redo, place, *check_out);
   return redo.finish();
 }

@@ -1,6 +1,7 @@
 #pragma once
 #include "core/check_out_table.hpp"
 #include "core/claim_table.hpp"
+#include "core/forgotten_check_outs.hpp"
 #include "core/transaction.hpp"
 
 namespace strake::core {
@@ -32,7 +33,6 @@ class CheckOuts {
 
  private:
   void load(const Page& page);
-  void remember_check_in(CheckOutNumber number);
   [[nodiscard]] Ruling try_to_load(PageChecks& page_checks);
   [[nodiscard]] bool needs_table(const Transaction& transaction) const;
   [[nodiscard]] std::optional<Failure> unmet(const Session& session,
@@ -49,7 +49,8 @@ class CheckOuts {
                                                 const CheckedOut& wanted) const;
   [[nodiscard]] bool surely_exist(std::span<const FileId> files) const;
   [[nodiscard]] Failure no_such(CheckOutNumber number) const;
-  [[nodiscard]] Redo redo_for(CheckOutNumber number, const After& after) const;
+  [[nodiscard]] Redo redo_for(const protocol::CheckOutTerms::Change& change,
+                              const After& after) const;
 
   CheckOutTable& table_;
   Store& store_;
@@ -59,9 +60,7 @@ class CheckOuts {
   std::optional<std::string> unreadable_;  // Why the page is yet to be loaded.
   PageChecks listing_page_checks_;
   HashSet<FileId> dropped_files_;  // Since the start. The forced catalogue may still list them.
-  // The latest since the start. A commit that relies on any other that is gone is refused.
-  HashSet<CheckOutNumber> checked_in_;
-  HashSet<CheckOutNumber> checked_in_earlier_;
+  ForgottenCheckOuts forgotten_;
 };
 
 }  // namespace strake::core

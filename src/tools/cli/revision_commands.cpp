@@ -151,6 +151,9 @@ void revert(const Target& target, const std::string& file, const std::string& re
     if (all.stopped_after > ObjectId{}) {
       stop_midway("part of the file has been reverted; run this again for the rest");
     }
+    if (in_parts && dynamic_cast<const OutcomeUnknown*>(&error) != nullptr) {
+      stop_midway("part of the file may have been reverted; run this again for the rest");
+    }
     if (in_parts || to.id == 0 || dynamic_cast<const LimitExceeded*>(&error) == nullptr) throw;
     throw LimitExceeded(fmt::format(
         "{}. With --in-parts, a large file is reverted in several commits", error.what()));
