@@ -27,3 +27,6 @@ already old under 0.3.0. `strake verify` finds both.
 
 Three tests changed with it. Two list the files of `state`. `UnnoticedRot.IsRepairedFromTheStore*` got its copy from `b` only because
 `a` was trusted 17 ms later, and now loses `a`'s copies as it loses `a`'s pages.
+
+An independent test of the fix, by a model, found ME4: after a copy in two passes each folder has two numbers, and `adopt --current` took one rotten
+page for age. It now accepts folders whose numbers all match (`StoreCopy.ME4*`).

@@ -101,7 +101,9 @@ class SearchBesideARestore : public SearchForAServer {
   }
   bool follows(std::uint64_t generation) {
     search.on_members(dialed.at("a"), {{}, generation}, time);
-    return !search.is_premature(dialed.at("a"), time);
+    const bool premature = search.is_premature(dialed.at("a"), time);
+    wait_for(0ms);
+    return !premature;
   }
 };
 
@@ -118,13 +120,23 @@ TEST_F(SearchBesideARestore, LA11StaysWithAClusterThatNamesAPrimary) {
   EXPECT_TRUE(follows(99));
 }
 
-TEST_F(SearchBesideARestore, LA11FollowsAtOnceIfTheClusterWasDissolvedOrHasStopped) {
+TEST_F(SearchBesideARestore, LA11FollowsAtOnceIfTheClusterHasStopped) {
   meet_cluster_and_lose_it();
-  EXPECT_TRUE(follows(8));
+  EXPECT_FALSE(follows(99));
   refuse("b", Cause::unavailable);
   EXPECT_FALSE(follows(99));
   refuse("c", Cause::unavailable);
   EXPECT_TRUE(follows(99));
+}
+
+TEST_F(SearchBesideARestore, ME3CountsNoFailureFromBeforeThatAnswered) {
+  meet_cluster_and_lose_it();
+  refuse("b", Cause::unavailable);
+  refuse("c", Cause::unavailable);
+  EXPECT_FALSE(follows(99));
+  EXPECT_EQ(dialed.size(), 3U);
+  time += 16s;
+  EXPECT_TRUE(search.is_premature(dialed.at("a"), time));
 }
 
 TEST_F(SearchForAServer, IgnoresGenerationsUntilItKnowsOfACluster) {

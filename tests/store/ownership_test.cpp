@@ -82,6 +82,20 @@ TEST_F(StoreCopy, D2FromJustBeforeTheLastCommitIsNoticedToo) {
   EXPECT_EQ(Store(rig.disk, rig.options, 1).newest().commit(), 30);
 }
 
+TEST_F(StoreCopy, ME4OfTheCurrentFolderOverAnOldOneIsAdoptedThoughItHasDamage) {
+  const auto first_pass = rig.disk.clone();
+  rig.restart();
+  rig.churn(100);
+  rig.idle();
+  const auto current = rig.disk.copy();
+  std::ranges::fill(current->contents("pages/images"), std::byte{1});
+  put_back(*first_pass);
+  for (const char* folder : store_folders) rig.disk.force_folder(folder);
+  put_back(*current);
+  Store::adopt(rig.disk, {});
+  EXPECT_EQ(Store(rig.disk, rig.options, 1).newest().commit(), 130);
+}
+
 TEST_F(StoreCopy, W7ANewHistorySurvivesAPowerCutAtAnyStep) {
   int steps = 0;
   for (bool cut = true; cut; ++steps) {

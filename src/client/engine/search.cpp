@@ -64,7 +64,7 @@ void Search::anticipate(const std::string& successor, Time now) {
 }
 
 void Search::suspend(Time now) {
-  cluster_given_up_ = never;
+  cluster_given_up_ = Time::min();
   for (Server& server : servers_) {
     const Attempt attempt = server.attempt;
     if (attempt == 0 || attempt == session_ || attempt == anticipated_) continue;
@@ -93,17 +93,23 @@ bool Search::is_superseded(Attempt attempt) {
 
 bool Search::is_premature(Attempt attempt, Time now) {
   const Server& later = server_of(attempt);
-  // Only `cluster dissolve` gives the very next generation, and it has stopped the cluster.
-  if (!generation_ || later.generation <= *generation_ + 1) return false;
-  cluster_given_up_ = std::min(cluster_given_up_, now + clusters_head_start);
-  const auto may_serve = [&](const Server& other) {
-    return &other != &later && (!other.trouble || other.in_cluster);
-  };
+  if (!generation_ || later.generation <= *generation_) return false;
+  // What happened before this server answered may have been the fault of the client's network.
+  if (now - failures_remembered > cluster_given_up_) {
+    cluster_given_up_ = now + clusters_head_start;
+    for (Server& other : servers_) {
+      other.in_cluster = true;
+      if (&other == &later || (session_ != 0 && other.attempt == session_)) continue;
+      hang_up(other);
+      other.due = now;
+    }
+  }
+  const auto may_serve = [&](const Server& other) { return &other != &later && other.in_cluster; };
   return now < cluster_given_up_ && std::ranges::any_of(servers_, may_serve);
 }
 
 Time Search::on_welcome(Attempt attempt) {
-  cluster_given_up_ = never;
+  cluster_given_up_ = Time::min();
   const Server& chosen = server_of(attempt);
   if (chosen.is_member || generation_) generation_ = chosen.generation;
   if (chosen.is_member || !chosen.had_last_session) ++moves_;
@@ -146,7 +152,9 @@ void Search::on_failure(Attempt attempt, const Failure& why, Time now) {
   }
   failed.impostor = why.cause == Cause::denied && !failed.greeted;
   failed.in_cluster = failed.is_member && failed.generation == generation_;
-  if (failed.in_cluster && named) cluster_given_up_ = never;
+  if (failed.in_cluster && named && cluster_given_up_ != Time::min()) {
+    cluster_given_up_ = now + clusters_head_start;
+  }
   failed.trouble = why;
 }
 

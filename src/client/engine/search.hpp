@@ -71,7 +71,7 @@ class Search {
 
     std::optional<protocol::Failure> trouble;  // The last, since the last session began.
     bool impostor = false;                     // That was the wrong key.
-    bool in_cluster = false;                   // It came from a member of the known generation.
+    bool in_cluster = false;                   // It may be a member of the known generation.
   };
 
   [[nodiscard]] Server& server_of(Attempt attempt);
@@ -84,7 +84,7 @@ class Search {
   Link& link_;
   std::vector<Server> servers_;
   std::optional<std::uint64_t> generation_;  // Nothing until a cluster is known of.
-  Time cluster_given_up_ = never;            // Set by a welcome from a later generation.
+  Time cluster_given_up_ = Time::min();      // Set by a welcome from a later generation.
   Attempt last_attempt_ = 0;
   Attempt session_ = 0;
   Attempt anticipated_ = 0;

@@ -46,11 +46,18 @@ bool replace_half(Disk& disk, const Half& from, const Half& to) {
 
 }  // namespace
 
-bool is_paired(Disk& disk) {
+bool were_copied_together(Disk& disk) {
   const std::vector<Half> state = halves_in(disk, state_folder);
   const std::vector<Half> pages = halves_in(disk, PageFile::folder);
-  return state.size() == 1 && pages.size() == 1 &&
-         (state[0].number == pages[0].number || state[0].number == pages[0].former);
+  const auto fits = [&](const Half& half) {
+    return std::ranges::count(pages, half.number, &Half::number) > 0 ||
+           std::ranges::count(pages, half.number, &Half::former) > 0;
+  };
+  return state.size() == pages.size() && std::ranges::all_of(state, fits);
+}
+
+bool is_paired(Disk& disk) {
+  return halves_in(disk, state_folder).size() == 1 && were_copied_together(disk);
 }
 
 void require_paired(Disk& disk, bool member) {

@@ -10,6 +10,8 @@
 // 2. `pages` gives up the former number before any slab is reused. So no earlier `state` fits.
 namespace strake::storage {
 
+// Whether they are a pair, or one pair that was written over another.
+[[nodiscard]] bool were_copied_together(Disk& disk);
 [[nodiscard]] bool is_paired(Disk& disk);
 // Throws Corrupt if not. The error says what to do, unless it is for a member of a cluster.
 void require_paired(Disk& disk, bool member);

@@ -89,7 +89,8 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
   require_adoptable(disk);
   const Root found = read_root(disk);
   const bool paired = is_paired(disk);
-  if (!paired) new_history ? lengthen_page_file(disk) : require_every_page(disk);
+  if (!were_copied_together(disk))
+    new_history ? lengthen_page_file(disk) : require_every_page(disk);
   // Whatever copied the files may have left them in memory.
   for (const char* folder : store_folders) {
     if (holds_nothing(disk, folder)) continue;
