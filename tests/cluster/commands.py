@@ -109,6 +109,16 @@ def test_dissolving_first_mends_the_folder_that_stays():
     assert verified.returncode == 0, verified.stderr
 
 
+def test_a_dissolved_cluster_outranks_its_earlier_restores():
+    cluster = Cluster()
+    cluster.begin()
+    succeed(cluster.cli("backup", "backup"))
+    succeed(cli("restore", "backup", "trial"))
+    survivor = cluster.dissolve(*cluster.machines[1:])
+    trial, live = (int((it / "generation").read_text()) for it in (Path("trial"), survivor.folder))
+    assert live > trial
+
+
 def test_dissolving_names_the_standby_that_it_could_not_stop():
     cluster = Cluster().form()
     _, standby, _ = cluster.roles()

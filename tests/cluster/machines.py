@@ -230,6 +230,10 @@ class Cluster:
         """The primary, and then the others."""
         return (primary := self.primary()), *self.others(primary)
 
+    def vouch(self):
+        self.await_problem("vouch")
+        succeed(self.cli("cluster", "vouch"))
+
     def switch_over(self, *flags):
         done = self.cli("cluster", "switchover", *flags)
         assert done.returncode == 0, done.stderr

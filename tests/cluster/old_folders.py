@@ -2,7 +2,7 @@
 
 from machines import Cluster
 
-from harness import cli, succeed
+from harness import HANG_TIME, cli, succeed, within
 
 
 def test_an_old_folder_and_a_member_that_was_off_wait_for_the_third():
@@ -37,6 +37,7 @@ def test_the_first_member_does_not_serve_its_folder_from_when_it_was_alone():
     first.stop()
     put_back = first.snapshot()
     first.start()
+    cluster.vouch()
     cluster.grow(first)
     cluster.put("part", "acknowledged")
     for machine in cluster.machines:
@@ -57,8 +58,7 @@ def test_a_member_that_is_alone_needs_an_operator_after_a_crash_or_on_an_older_l
     first.kill()
     put_back = first.snapshot()
     first.start()
-    cluster.await_problem("vouch")
-    succeed(cluster.cli("cluster", "vouch"))
+    cluster.vouch()
     cluster.put("part", "new")
     first.stop()
     put_back()
@@ -75,7 +75,7 @@ def test_a_member_that_is_alone_does_not_serve_a_folder_that_lacks_only_a_revoca
     first.stop()
     put_back = first.snapshot()
     first.start()
-    cluster.primary()
+    cluster.vouch()
     succeed(cli("user", "revoke", first.folder, "ann"))
     first.stop()
     put_back()
@@ -94,6 +94,18 @@ def test_clients_pass_over_a_folder_from_before_the_cluster():
     put_back()
     first.serve_alone()
     assert cluster.get("part") == "saved"
+
+
+def test_the_primary_stops_a_server_on_a_folder_from_before_the_cluster():
+    cluster = Cluster()
+    first = cluster.machines[0]
+    succeed(cli("init", first.folder))
+    put_back = first.snapshot()
+    cluster.form().put("part", "saved")
+    first.kill()
+    put_back()
+    first.serve_alone()
+    assert within(HANG_TIME, lambda: first.process.poll() == 19)
 
 
 def test_clients_pass_over_a_folder_from_between_two_clusters():
@@ -139,7 +151,19 @@ def test_a_member_that_is_alone_may_be_stopped_as_soon_as_it_has_started():
     for _ in range(3):
         first.stop()
         first.start()
+    cluster.vouch()
     cluster.put("part", "saved")
+
+
+def test_a_member_that_is_alone_needs_an_operator_after_a_clean_stop_too():
+    cluster = Cluster()
+    first = cluster.begin()
+    cluster.put("part", "old")
+    first.stop()  # It may now be moved, and serve elsewhere.
+    first.start()
+    assert cluster.refuses_to_serve()
+    cluster.vouch()
+    assert cluster.get("part") == "old"
 
 
 def test_a_folder_that_lost_its_member_file_is_no_single_server():
@@ -151,6 +175,18 @@ def test_a_folder_that_lost_its_member_file_is_no_single_server():
     refusal = cli("serve", standby.folder, "--listen", standby.address)
     assert refusal.returncode == 12
     assert "cluster replace" in refusal.stderr
+
+
+def test_the_last_folder_is_forced_though_it_lost_its_member_file():
+    cluster = Cluster()
+    last = cluster.begin()
+    cluster.put("part", "saved")
+    last.kill()
+    (last.folder / "member").unlink()
+    assert "--anyway" in cli("cluster", "force", last.folder).stderr
+    succeed(cli("cluster", "force", last.folder, "--anyway"))
+    last.serve_alone()
+    assert cluster.get("part") == "saved"
 
 
 def test_a_members_folder_is_not_adopted_as_a_second_server():
@@ -220,8 +256,10 @@ def test_one_survivor_is_forced_and_grows_again():
     discarded = cluster.put("part", "later")
     assert kept.cli("cluster", "force", kept.folder).returncode == 2
     lost.kill()
-    cluster.await_problem("nobody serves")
-    succeed(kept.cli("cluster", "force", kept.folder))
+    cluster.await_problem(f"force` on {stale.name}")
+    refusal = kept.cli("cluster", "force", kept.folder)
+    assert f"{stale.name} has a better log" in refusal.stderr
+    succeed(kept.cli("cluster", "force", kept.folder, "--anyway"))
     kept.start()
     assert cluster.get("part") == "saved"
     assert cluster.cli("outcome", discarded).returncode == 13

@@ -32,7 +32,7 @@ void CopyReceiver::on_copy(const Name& from, Copy copy, Time now) {
   }
   if (!copy.piece && copy.number > received_) ask(true);
   if (!copy.piece || copy.number != received_) return;
-  if (++received_ == 1) check_room(copy.page_bytes);
+  if (++received_ == 1) check_room(copy.piece->file_size);  // That of the page file.
   bytes_ += copy.piece->bytes.size();
   inbox_.push_back(std::move(*copy.piece));
 }

@@ -13,7 +13,6 @@ CopySender::CopySender(Parts& parts, Store& store, Name to, std::uint64_t reques
       to_(std::move(to)),
       request_(request),
       sending_(parts.draw_id()),
-      page_bytes_(store.status().live_bytes),
       on_damage_(std::move(on_damage)),
       source_(store.replica().begin_copy(parts.settings.piece_bytes)),
       heard_(now) {}
@@ -76,8 +75,7 @@ void CopySender::take(StorePiece piece) {
 }
 
 void CopySender::send(std::uint64_t number, std::optional<StorePiece> piece) {
-  parts_.host.send(to_,
-                   Copy{request_, source_ ? sending_ : 0, page_bytes_, number, std::move(piece)});
+  parts_.host.send(to_, Copy{request_, source_ ? sending_ : 0, number, std::move(piece)});
 }
 
 bool CopySender::over(Time now) const {

@@ -39,7 +39,6 @@ class CopySender {
   const Name to_;
   const std::uint64_t request_;
   const std::uint64_t sending_;
-  const std::uint64_t page_bytes_;
   const std::function<void(LogPoint)> on_damage_;
   std::shared_ptr<CopySource> source_;  // Null once it has failed.
   const Jobs::Owner owner_ = Jobs::new_owner();

@@ -23,6 +23,11 @@ class DiskWatch {
   // The free bytes, or zero if the store refuses commits for want of them.
   [[nodiscard]] std::uint64_t room() const { return full_ ? 0 : free_bytes_; }
   [[nodiscard]] Trouble trouble(Time now) const;
+  // Of pages, those of revisions included. The second adds unfolded redo.
+  [[nodiscard]] std::uint64_t page_bytes() const {
+    return seen_.live_bytes + seen_.kept_image_bytes;
+  }
+  [[nodiscard]] std::uint64_t data_bytes() const { return page_bytes() + seen_.backlog_bytes; }
 
  private:
   struct Force {

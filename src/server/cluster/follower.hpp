@@ -26,6 +26,10 @@ class Follower {
   [[nodiscard]] bool has_whole_log() const { return whole_ && forced() >= *whole_; }
   // Whether it lacks a record that is durable, and that the primary's log no longer has.
   [[nodiscard]] bool needs_copy() const { return needs_copy_; }
+  // Whether it lacks a record that is durable, and has no room for it.
+  [[nodiscard]] bool is_stuck() const {
+    return trouble_ == Trouble::disk_full && taken_ < durable_.address;
+  }
   [[nodiscard]] Trouble trouble() const;
 
  private:

@@ -114,6 +114,7 @@ Report Member::State::report(Time now) const {
   };
   if (self.role == Role::standby) {
     self.room = watch.room();
+    self.data_bytes = watch.data_bytes();
     add(watch.trouble(now));
     if (follower) add(follower->trouble());
     if (!parts.has_read_register()) add(Trouble::no_voter);
@@ -245,15 +246,26 @@ void Member::State::on_forced(Time now) {
 
 void Member::State::note_work(Time now) { watch.note_work(log().has_work(), now); }
 
+// What would free a full disk may lie behind log that does not fit. Only a copy then reaches it.
+bool Member::State::needs_copy(Time now) const {
+  if (!follower) return false;
+  if (follower->needs_copy()) return true;
+  const auto has_far_less = [&](const Report& it) {
+    return it.trusted && it.in_sync && it.data_bytes != 0 &&
+           it.data_bytes < watch.page_bytes() / 8 * 7;
+  };
+  return follower->is_stuck() && !parts.in_sync(parts.name()) &&
+         !parts.others(now, has_far_less).empty();
+}
+
 void Member::State::tend_store(Time now) {
   if (parts.has_read_register() && parts.is_saved()) {
-    keeper.want_copy(keeper.absent() || (follower && follower->needs_copy()),
-                     parts.peers.leader(parts.term, now), now);
+    keeper.want_copy(keeper.absent() || needs_copy(now), parts.peers.leader(parts.term, now), now);
   } else if (keeper.absent() && report(now).awaits_first_copy()) {
     for (const Name& primary : parts.others(now, &Report::serving))
       keeper.want_copy(true, primary, now);
   }
-  if (keeper.must_make_way() && follower && follower->needs_copy()) {
+  if (keeper.must_make_way() && needs_copy(now)) {
     follower.reset();
     election.end();
     trusted = false;

@@ -83,6 +83,7 @@ struct Member::State {
   [[nodiscard]] bool heeds(const Name& from, Term term, Time now);
   void on_forced(Time now);
   void note_work(Time now);
+  [[nodiscard]] bool needs_copy(Time now) const;
   void tend_store(Time now);
   void campaign(Time now);
   void rule(Time now);

@@ -64,6 +64,7 @@ struct Report {
   std::uint64_t needs_log_from = 0;  // Even if it were to restart. Zero if it does not know.
   Duration force_time{};             // What its disk takes at best, lately. Zero if unknown.
   std::uint64_t room = 0;            // Free bytes, or zero if its store is full.
+  std::uint64_t data_bytes = 0;      // Of its pages, those of revisions, and unfolded redo.
   std::uint64_t copied_bytes = 0;
 
   [[nodiscard]] bool needs_no_operator() const { return serving && register_works; }
@@ -133,7 +134,6 @@ struct Copy {
   std::uint64_t request = 0;
   // Drawn by the sender, since pieces of two sendings do not fit together. Zero for a refusal.
   std::uint64_t sending = 0;
-  std::uint64_t page_bytes = 0;  // The least room that it will take.
   std::uint64_t number = 0;
   std::optional<StorePiece> piece;  // Nothing, as a heartbeat.
 };

@@ -12,8 +12,16 @@ using Heard = std::vector<const Report*>;
 
 constexpr std::string_view vouch_advice =
     "`strake cluster vouch`, if no running member's disk was put back to an earlier state";
-constexpr std::string_view force_advice =
-    "`strake cluster force` on the member with the newest commit, which begins a new history";
+
+// A deposed primary may have more commits than its successor, and lack those that were confirmed.
+std::string force_advice(const Heard& heard) {
+  const auto best = std::ranges::max_element(heard, {}, &Report::rank);
+  const bool known = best != heard.end() && has_open_store((*best)->role) &&
+                     std::ranges::count(heard, Role::recovering, &Report::role) == 0;
+  return fmt::format("`strake cluster force` on {}, which begins a new history",
+                     known ? (*best)->membership.name + " (its log is the best of those that run)"
+                           : "the member with the best log");
+}
 
 // For when only a founding can help.
 std::string founding_obstacle(const Status& status, const Heard& heard) {
@@ -36,14 +44,14 @@ std::string founding_obstacle(const Status& status, const Heard& heard) {
   std::string text =
       absent.empty() ? "" : fmt::format("{} to return, or ", fmt::join(absent, " and "));
   if (may_found_once_vouched_for(heard)) return text.append(vouch_advice);
-  text += force_advice;
+  text += force_advice(heard);
   return doubts.empty() ? text : fmt::format("{}. In doubt: {}", text, fmt::join(doubts, ", "));
 }
 
 std::string obstacle(const Status& status, const Heard& heard) {
   for (const Report* report : heard) {
     if (!report->halted.empty()) {
-      return fmt::format("a restore, or {}. Commits have been lost: {}", force_advice,
+      return fmt::format("a restore, or {}. Commits have been lost: {}", force_advice({}),
                          report->halted);
     }
   }
@@ -89,6 +97,7 @@ MemberStatus status_of(const Parts& parts, const Address& address, const Report&
       .trouble = heard ? report.trouble : Trouble::silent,
       .copied_bytes = report.copied_bytes,
       .commit = report.commit,
+      .rank = report.rank,
       .votes = heard && report.seated && report.founding.number >= parts.founding.number,
       .doubt = report.membership.doubt};
   if (leadership != nullptr && name != parts.name())

@@ -52,6 +52,7 @@ struct MemberStatus {
   std::uint64_t lag_bytes = 0;     // Of log that the primary has forced and it has not.
   std::uint64_t copied_bytes = 0;  // While it is copying.
   CommitNumber commit = 0;         // The newest in its log, when it was last heard.
+  LogRank rank;                    // Of that log.
   bool votes = false;              // It has a running voter in the newest etcd.
   std::string doubt;               // As in Membership.
 };

@@ -2,8 +2,8 @@
 #include "folder/member_file.hpp"
 
 // A member that is alone serves only on an operator's word, since it cannot tell its folder from an
-// old copy of it. `cluster init` and `cluster force` give that word ahead, for the next start, and
-// a clean stop passes it on. It is kept in this machine's shared memory and never in the folder, so
+// old copy of it. `cluster init` and `cluster force` give that word ahead, for the next start.
+// It is kept in this machine's shared memory and never in the folder, so
 // no disk can bring it back. It lapses, since a start on another machine cannot use it up.
 namespace strake {
 

@@ -19,8 +19,10 @@ constexpr const char* clustered_file = "clustered";
 constexpr std::string_view member_prefix = "server-";
 
 [[noreturn]] void refuse_member_file(const Directory& folder, std::string_view how) {
-  throw Corrupt(fmt::format("{} is {}; empty the folder, and run `strake cluster replace`",
-                            (folder.path() / MemberFile::name).string(), how));
+  throw Corrupt(fmt::format(
+      "{} is {}; if other members have the database, empty the folder and run `strake cluster "
+      "replace`. If they are gone for good, run `strake cluster force --anyway` on it",
+      (folder.path() / MemberFile::name).string(), how));
 }
 
 }  // namespace

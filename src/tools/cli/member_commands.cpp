@@ -15,6 +15,7 @@
 #include "net/crypto.hpp"
 #include "runtime/cluster/overview.hpp"
 #include "runtime/listener.hpp"
+#include "store/replica/replica.hpp"
 
 namespace strake::cli {
 namespace {
@@ -145,24 +146,26 @@ void require_no_data(const fs::path& path) {
   }
 }
 
-void require_nobody_serves(const Folder& folder) {
+// Gives the word of each member that runs.
+std::vector<server::Overview> require_nobody_serves(const Folder& folder) {
   for (const Time deadline = LeaseClock::now() + time_to_take_over;;
        std::this_thread::sleep_for(50ms)) {
     std::vector<server::Overview> overviews;
     try {
       overviews = Contact(folder, time_to_answer).census();
     } catch (const Error&) {
-      return;
+      return {};
     }
     if (const auto primary = serving_primary(overviews.front().status)) {
       throw Misuse(primary->name + " is serving, so the cluster needs no forcing");
     }
     // Two that run may be in the middle of a takeover.
-    if (overviews.size() == 1 || LeaseClock::now() > deadline) return;
+    if (overviews.size() == 1 || LeaseClock::now() > deadline) return overviews;
   }
 }
 
-void require_undamaged(const Folder& folder) {
+void require_best_copy(const Folder& folder, const std::vector<server::Overview>& running) {
+  MemberFile::require_active(folder.directory());
   PosixDisk disk(folder.directory(), PosixDisk::Access::read);
   try {
     Store::verify(disk, [](auto /*done*/, auto /*all*/) {}, verifying_threads);
@@ -170,6 +173,25 @@ void require_undamaged(const Folder& folder) {
     throw Corrupt(fmt::format(
         "this folder is damaged, so force another member, or add --anyway if none is left: {}",
         damage.what()));
+  }
+  const LogRank own = rank_of_log(disk);
+  for (const server::Overview& overview : running) {
+    for (const cluster::MemberStatus& member : overview.status.members) {
+      if (member.role == cluster::Role::unknown || member.rank <= own) continue;
+      throw Misuse(
+          fmt::format("{} has a better log, so stop and force that member. To give up what only it "
+                      "has, add --anyway",
+                      member.address.name));
+    }
+  }
+}
+
+bool has_lost_member_file(const Folder& folder) {
+  try {
+    std::ignore = MemberFile::read(folder.directory());
+    return false;
+  } catch (const Corrupt&) {
+    return true;
   }
 }
 
@@ -306,10 +328,19 @@ std::string join_cluster(const Contact& contact, const fs::path& folder,
 
 std::string force_cluster(const fs::path& folder, bool anyway) {
   const Folder database(folder);
+  if (anyway && has_lost_member_file(database)) {
+    require_stopped(database);
+    database.adopt(/*new_history=*/true);
+    MemberFile::remove(database.directory());
+    return fmt::format(
+        "{} no longer knew its address, so it is now a single server's, with a new history. Serve "
+        "it, or run `strake cluster init` on it, and take a new backup.",
+        folder.string());
+  }
   const cluster::Address self = MemberFile::read(database.directory()).self;
   require_stopped(database);
-  require_nobody_serves(database);
-  if (!anyway) require_undamaged(database);
+  const std::vector<server::Overview> running = require_nobody_serves(database);
+  if (!anyway) require_best_copy(database, running);
   database.adopt(/*new_history=*/true);
   MemberFile::remove(database.directory());
   make_first_member(database, self);
@@ -333,7 +364,7 @@ std::string dissolve_cluster(const fs::path& folder) {
   const cluster::Status& status = overviews.front().status;
   const std::vector<cluster::Address> standbys = standbys_in(overviews);
 
-  succeed_cluster(database.directory());  // It needs room, so nobody has been stopped yet.
+  begin_generation(database.directory());  // It needs room, so nobody has been stopped yet.
   if (standbys.size() > 1) retire(contact, standbys.front());
   const cluster::Status last_word = retire(contact, self);
   if (last_word.term != status.term || (last_word.members.size() > 1 && standbys.empty())) {

@@ -120,6 +120,9 @@ void Links::on_frame(Link& link, Line& line, const Buffer& frame) {
     spdlog::info("{} is heard", from);
     link.probe_at = {};
   }
+  if (const auto* report = std::get_if<cluster::Report>(std::get_if<cluster::Message>(&post))) {
+    link.is_alone = report->membership.stage == cluster::Stage::alone && report->serving;
+  }
   if (line.lane == cluster::Lane::prompt || !std::holds_alternative<Idle>(post))
     events_.on_post(from, std::move(post));
 }
@@ -143,13 +146,25 @@ void Links::probe(Link& link) {
   link.probe_at = LeaseClock::now() + probe_interval;
   if (queued && link.failed_probes % most_queued_probes != 0) return;
   Wire::Events events{.on_frame =
-                          [&link](const Buffer& /*echo*/) {
+                          [this, &link](const Buffer& /*echo*/) {
                             link.failed_probes = 0;
                             link.probe_answered = true;
+                            if (!link.last_problem.empty() || link.is_alone) challenge(link);
                           },
                       .on_end = [](const std::string& /*why*/) {}};
   link.probe = std::make_shared<Wire>(context_, tls_, most_greeting_bytes, std::move(events));
   link.probe->dial(port_of(link.member, Port::clients), key_, encode(probe_hello));
+}
+
+// What has the database's key at a member's port for clients, and is not heard as a member, may be
+// a single server on a folder from before the cluster. A member that serves alone is as old.
+void Links::challenge(Link& link) {
+  const auto hello = events_.challenge();
+  if (!hello) return;
+  Wire::Events events{.on_frame = [](const Buffer& /*answer*/) {},
+                      .on_end = [](const std::string& /*why*/) {}};
+  link.challenge = std::make_shared<Wire>(context_, tls_, most_greeting_bytes, std::move(events));
+  link.challenge->dial(port_of(link.member, Port::clients), key_, encode(*hello));
 }
 
 void Links::knock_at(const Link& link, Knock& knock) {

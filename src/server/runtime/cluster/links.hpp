@@ -3,6 +3,7 @@
 
 #include <boost/asio/steady_timer.hpp>
 
+#include "protocol/handshake.hpp"
 #include "runtime/cluster/greeting.hpp"
 #include "runtime/cluster/wire.hpp"
 
@@ -18,6 +19,8 @@ class Links {
     // With what to tell that member: about once a second, and whenever it changes.
     std::function<void(const cluster::Name& member, const Reach& reach)> on_probed;
     std::function<void(const cluster::Name& from, cluster::Lane lane)> on_lost;
+    // A Hello that stops a server which lacks this cluster's commits, if this member can give one.
+    std::function<std::optional<protocol::Hello>()> challenge;
   };
 
   Links(net::asio::io_context& context, cluster::Address self, std::string key, std::string secret,
@@ -49,8 +52,10 @@ class Links {
     bool listed = false;
     std::array<Line, 2> lines{{{cluster::Lane::prompt}, {cluster::Lane::bulk}}};
     std::string last_problem;
+    bool is_alone = false;  // By its own report, it serves as a first member that has met no other.
 
     std::shared_ptr<Wire> probe;
+    std::shared_ptr<Wire> challenge;
     Time probe_at;
     unsigned failed_probes = 0;   // In a row, with the one under way.
     bool probe_answered = false;  // One has, and few have failed since.
@@ -64,6 +69,7 @@ class Links {
   void on_frame(Link& link, Line& line, const Buffer& frame);
   void on_lost(Link& link, Line& line, const std::string& reason, Duration rest) const;
   void probe(Link& link);
+  void challenge(Link& link);
   void knock_at(const Link& link, Knock& knock);
 
   net::asio::io_context& context_;

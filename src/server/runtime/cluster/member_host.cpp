@@ -61,7 +61,8 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
               [this](const cluster::Name& name, const Reach& reach) { port_.send(name, reach); },
               [this](const cluster::Name& from, cluster::Lane lane) {
                 post([=, this](Time now) { member_->on_link_lost(from, lane, now); });
-              }}),
+              },
+              [this] { return holds() ? store_.challenge() : std::nullopt; }}),
       keeper_(resources.folder.directory(), self_, secret_,
               {[this](const cluster::Voter& voter) {
                  post([=, this](Time now) { member_->on_voter(voter, now); });
@@ -94,13 +95,7 @@ void MemberHost::stop() {
   member_.reset();
 }
 
-void MemberHost::finish() {
-  const auto newest = store_.finish();
-  const auto passed_on = serving_ ? state_with(newest, store_.accounts()) : first_start_;
-  if (passed_on && file().membership.stage == cluster::Stage::alone) {
-    grant_first_start(resources_.folder.directory(), file(), *passed_on);
-  }
-}
+void MemberHost::finish() { store_.finish(); }
 
 void MemberHost::hand_over() {
   const auto refused = std::make_shared<std::atomic<bool>>(false);
@@ -207,7 +202,6 @@ void MemberHost::open_store(AsMember how) {
 }
 
 void MemberHost::start_serving() {
-  first_start_.reset();
   serving_ = true;
   store_.start_serving();
 }
@@ -330,10 +324,10 @@ void MemberHost::look_round(Time now) {
 }
 
 void MemberHost::use_first_start(const cluster::Status& status, Time now) {
-  if (status.role == cluster::Role::recovering || std::exchange(first_start_used_, true)) return;
-  if (first_start_ != state_with(newest_commit_of(self_, status), store_.accounts()))
-    first_start_.reset();
-  if (!first_start_ || file().membership.stage != cluster::Stage::alone) return;
+  if (status.role == cluster::Role::recovering || !first_start_) return;
+  const auto state = state_with(newest_commit_of(self_, status), store_.accounts());
+  if (std::exchange(first_start_, {}) != state || file().membership.stage != cluster::Stage::alone)
+    return;
   if (const auto refusal = member_->vouch(now)) spdlog::warn("{}", *refusal);
 }
 

@@ -112,9 +112,8 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   etcd::Keeper keeper_;
   std::unique_ptr<cluster::Member> member_;
   bool dissolved_ = false;
-  std::optional<FirstStart> first_start_;  // Until it first serves, or proves to have another log.
-  bool first_start_used_ = false;
-  bool serving_ = false;  // With the store as last opened.
+  std::optional<FirstStart> first_start_;  // Until its store has first been opened.
+  bool serving_ = false;                   // With the store as last opened.
   std::map<cluster::Name, Heard> heard_;
   std::optional<std::string> lost_commit_;  // Found since the store was opened.
   bool unreachable_ = false;

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
+#include "core/history_signer.hpp"
 #include "core/status.hpp"
+#include "net/crypto.hpp"
 #include "store/replica/replica.hpp"
 
 namespace strake::server {
@@ -208,10 +210,22 @@ void StoreHost::stop() {
   if (opened()) opened()->stop();
 }
 
-std::optional<CommitNumber> StoreHost::finish() {
-  if (opened() == nullptr) return std::nullopt;
-  opened()->store().close();
-  return opened()->store().newest().commit();
+std::optional<protocol::Hello> StoreHost::challenge() const {
+  const Store& store = opened()->store();
+  const std::optional<Accounts> accounts = store.accounts();
+  if (!accounts || accounts->by_name.empty()) return std::nullopt;
+  // Any of them may be one that an old folder lacks.
+  const auto& [name, account] =
+      *std::next(accounts->by_name.begin(), net::random_number() % accounts->by_name.size());
+  const Keys& keys = resources_.folder.keys();
+  return protocol::Hello{
+      .account = name,
+      .secret = secret_of(keys, name, account.salt),
+      .witness = core::HistorySigner(keys.signing, store).attest(store.newest().commit())};
+}
+
+void StoreHost::finish() {
+  if (opened() != nullptr) opened()->store().close();
 }
 
 }  // namespace strake::server

@@ -31,6 +31,8 @@ class StoreHost {
   void resume_serving();
   void warn_clients(const cluster::Address& heir);
   void stop_serving(const std::optional<cluster::Address>& successor);
+  // As in Links::Events. Only while it serves.
+  [[nodiscard]] std::optional<protocol::Hello> challenge() const;
   // What clients are told of the cluster, and while this member does not serve.
   void list_members(protocol::Members members);
   void reject_with(protocol::Failure rejection);
@@ -48,8 +50,8 @@ class StoreHost {
 
   // Ends every thread that uses the store. No other call may follow but the next.
   void stop();
-  // Records a clean stop, once the member has gone. Gives the newest commit, if the store is open.
-  std::optional<CommitNumber> finish();
+  // Records a clean stop, once the member has gone.
+  void finish();
 
  private:
   void in_turn(std::function<void()> step);

@@ -116,6 +116,20 @@ std::optional<LogPoint> Replica::mend_log(LogPoint from, std::span<const Buffer>
   return mended;
 }
 
+LogRank rank_of_log(Disk& disk) {
+  const Root root = read_root(disk);
+  const Segments segments(disk, root.identity, root.replay.resume.address);
+  LogReader reader(segments, root.identity, root.replay.resume);
+  reader.expect_loose_end(true);
+  Term term = root.term.record.term;
+  while (const auto group = reader.next()) {
+    for (const LogRecord& record : group->records) {
+      if (const auto* found = std::get_if<TermRecord>(&record)) term = found->term;
+    }
+  }
+  return {term, reader.point().address};
+}
+
 std::optional<LogPoint> mend_log(Disk& disk, LogPoint from, std::span<const Buffer> groups) {
   const Root root = read_root(disk);
   const Segments segments(disk, root.identity, root.replay.resume.address);

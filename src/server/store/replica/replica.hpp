@@ -52,6 +52,9 @@ class Replica {
   storage::Awaited<storage::ReceiptBlock, std::vector<storage::Receipt>> receipts_{parts_.disk};
 };
 
+// Of a closed store's log, as far as that can be read.
+[[nodiscard]] LogRank rank_of_log(Disk& disk);
+
 // Rewrites those blocks of a closed store's log that differ from another member's durable groups,
 // which begin at `from`. Gives the end of the last group that it has changed, if any.
 std::optional<LogPoint> mend_log(Disk& disk, LogPoint from, std::span<const Buffer> groups);
