@@ -2,10 +2,10 @@
 
 from machines import Cluster
 
-from harness import cli, succeed, within
+from harness import cli, succeed
 
 
-def test_with_the_old_url():
+def test_until_a_primary_reaches_it():
     cluster = Cluster()
     first = cluster.machines[0]
     succeed(cli("init", first.folder))
@@ -17,6 +17,6 @@ def test_with_the_old_url():
     cluster.form().put("part", "confirmed")
     first.stop()
     put_back()
-    first.serve_alone()
-    ended = within(10, lambda: cli("get", "part", "--url", old_url).stdout != "old")
-    assert ended, "after 10 s, the old URL still reads what the cluster has overwritten"
+    with cluster.machines[1].frozen(), cluster.machines[2].frozen():
+        first.serve_alone()
+        assert cli("get", "part", "--url", old_url).stdout != "old", "the old URL reads old data"

@@ -25,13 +25,8 @@ std::uint64_t next_generation(const Directory& folder) {
   return std::max<std::uint64_t>(generation_of(folder) + 1, now / std::chrono::milliseconds(1));
 }
 
-void succeed_cluster(const Directory& folder) {
-  replace_file(folder, generation_file, std::to_string(generation_of(folder) + 1) + '\n');
-}
-
-// Clients take the very next generation for that of a cluster which was dissolved.
 void begin_generation(const Directory& folder, std::uint64_t known) {
-  raise_generation(folder, std::max(next_generation(folder), known + 2));
+  raise_generation(folder, std::max(next_generation(folder), known + 1));
 }
 
 void raise_generation(const Directory& folder, std::uint64_t generation) {

@@ -18,7 +18,5 @@ inline constexpr const char* generation_file = "generation";
 void begin_generation(const Directory& folder, std::uint64_t known = 0);
 // For a history's folder in an archive. Throws DiskError.
 void raise_generation(const Directory& folder, std::uint64_t generation);
-// The same for `dissolve`, but it takes the very next number, which clients follow at once.
-void succeed_cluster(const Directory& folder);
 
 }  // namespace strake

@@ -65,6 +65,9 @@ std::optional<protocol::Failure> MemberHost::doubt_about(const Greeting& greetin
   cluster::Membership others = file().membership;
   std::erase(others.members, self_);
   if (others.members.empty()) return std::nullopt;
+  // Its joiners have no accounts yet.
+  if (others.stage == cluster::Stage::alone && std::holds_alternative<Vouch>(greeting.request))
+    return std::nullopt;
   net::Url url;
   url.account = greeting.account;
   url.secret = greeting.secret;
