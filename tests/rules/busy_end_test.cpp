@@ -48,6 +48,20 @@ class BusyEnd : public TrafficStage, public testing::WithParamInterface<Order> {
 
 INSTANTIATE_TEST_SUITE_P(Either, BusyEnd, testing::Values(Order::ascending, Order::descending));
 
+TEST_P(BusyEnd, AnInsertWithAnOldBranchLocksNoBranch) {
+  std::ignore = a.db.update(
+      [&](Transaction& txn) { return txn.scan(index, {}, GetParam()).next() != nullptr; });
+  Transaction txn = a.db.begin();
+  std::ignore = txn.lookup_many(index, std::vector{key(0)});  // It keeps the branches from here on.
+  add(b, 1000);
+  txn.bind(index, key(added++), p);
+  b.db.update([&](Transaction& splitter) {
+    std::ignore = splitter.scan(index, {}, GetParam());
+    for (int i = 1; i <= 8000; ++i) splitter.bind(index, key(added + i), p);
+  });
+  EXPECT_NO_THROW(txn.commit());
+}
+
 TEST_P(BusyEnd, AnInsertTakesOneSmallExchangeAndItsCommit) {
   for (int round = 0; round < 3; ++round) {
     add(b, 400);

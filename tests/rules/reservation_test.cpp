@@ -24,6 +24,7 @@ class Reservations : public Stage {
                              std::function<void(Transaction&)> then, Duration thought = {}) {
     return actor.start([=, this, &actor] {
       Transaction older = c.db.begin();
+      pass(100us);  // More than the messages that state their ages may differ in delay.
       bool lost = false;
       actor.db.update([&](Transaction& txn) {
         ++runs;

@@ -179,7 +179,8 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
   for (unsigned tries = 0; hint && tries < most_fresh_hints; ++tries) {
     probe<"hint of a leaf out of date">();
     auto newer = lock_remotely(key);
-    if (!newer) newer = descend(key, &Work::peek_anew);
+    // The server gets no further if it was told to begin at the wrong leaf.
+    if (!newer || newer == hint) newer = descend(key, &Work::peek_anew);
     if (std::exchange(hint, newer) == newer) break;
     if (const auto hinted = confirm(hint)) return *hinted;
   }
