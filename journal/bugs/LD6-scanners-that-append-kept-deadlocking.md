@@ -11,4 +11,7 @@ In the simulator, 150 of them took 9,999 runs. Updates that scan a file and crea
 
 **Tests.** `CrowdsOfScanners.*`, which failed without the fix.
 
+KD9's test on real processes, in which no insert may wait 3 s beside 100 such updates, now passes. KD9 also said that imports of over 100,000 keys defeat each other.
+Three at once, of 130,000 random keys each, all committed in their first run, in two tries.
+
 **Cost.** Such reruns share one queue for a whole index, even if they scan different parts of it.

@@ -315,5 +315,17 @@ TEST_F(RevisionRules, AnotherTreesKeyIsLeftOutThoughItsHashFits) {
   EXPECT_THAT(changed_names(), testing::ElementsAre(testing::Field(&KeyDifference::after, p)));
 }
 
+TEST_F(RevisionRules, ADropEndsAComparisonButNotTheViewOfThePresent) {
+  const Revision revision = a.db.create_revision("A");
+  a.write({p}, "1");
+  View view = b.db.begin_view();
+  Scan<Difference> changes = view.changes({"A"});
+  a.db.drop_revision(revision);
+  a.db.create_revision("A");
+  EXPECT_THROW(std::ignore = changes.next(), NotFound);
+  EXPECT_THROW(std::ignore = changes.next(), NotFound);
+  EXPECT_EQ(get(view, p), "1");
+}
+
 }  // namespace
 }  // namespace strake::sim

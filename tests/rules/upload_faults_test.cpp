@@ -161,5 +161,25 @@ TEST_F(UploadFault, E43ManyWaitOnceForAServerThatHasGone) {
   }
 }
 
+TEST_F(UploadFault, ASmallOneIsGoodForOneCommitToo) {
+  for (const bool answered : {true, false}) {
+    Upload upload = a.db.upload();
+    upload.append(bytes_of("mesh"));
+    a.db.update([&](Transaction& tx) {
+      const Savepoint before = tx.savepoint();
+      tx.write(p, upload);
+      tx.roll_back(before);
+    });
+    const auto save = [&] { a.db.update([&](Transaction& tx) { tx.write(p, upload); }); };
+    stall_disk();
+    auto saving = a.start(save);
+    if (!answered) a.reset(to_client);
+    pass(moment);
+    resume_disk();
+    saving.get();
+    EXPECT_THROW(save(), NotFound);
+  }
+}
+
 }  // namespace
 }  // namespace strake::sim

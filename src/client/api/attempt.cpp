@@ -53,6 +53,7 @@ void Attempt::restore(Mark mark) {
   }
   open_->erased.resize(mark.erased);
   open_->published.resize(mark.published);
+  open_->small_uploads.resize(mark.small_uploads);
   open_->dropped.resize(mark.dropped);
   open_->objects.outdate_all();
   open_->editor.gaps().clear();
@@ -106,6 +107,8 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
   CommitNumber number = 0;
   try {
     const auto began = start.take();
+    for (const auto& upload : state.small_uploads) upload->check_unspent();
+    small_uploads_ = std::move(state.small_uploads);
     if (!state.dropped.empty()) state.work.check_out_terms().dropped_files = state.dropped;
     // One that was begun by hand may have been passed into another's function since.
     if (!managed_) state.work.participant().enclose(false);
@@ -124,8 +127,13 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
   }
   may_have_committed_ = true;
   end();
+  spend_uploads();
   tree::delegate(client, std::move(tasks));
   return number;
+}
+
+void Attempt::spend_uploads() noexcept {
+  for (const auto& upload : std::exchange(small_uploads_, {})) upload->note_spent();
 }
 
 void Attempt::end() noexcept {

@@ -30,6 +30,7 @@ class Attempt {
     std::optional<std::pair<IndexId, PageId>> known_index{};  // The last one used, and its root.
     std::vector<ObjectId> erased{};                           // One at a time, not with their file.
     std::vector<ObjectId> published{};  // The records of uploads, which are still listed.
+    std::vector<std::shared_ptr<Staging>> small_uploads{};  // Published too, but with no record.
     std::vector<FileId> dropped{};
     std::list<std::shared_ptr<void>> cursors{};
 
@@ -101,6 +102,8 @@ class Attempt {
   [[nodiscard]] std::optional<ObjectId> lost_write() const { return lost_write_; }
   // After the end, and only once: what a rerun should reserve.
   [[nodiscard]] client::Reservation take_reservation() { return std::move(reservation_); }
+  // After the end, once it is known to have committed.
+  void spend_uploads() noexcept;
   // After the end: whether one of its waits for the server took the whole timeout.
   [[nodiscard]] bool timed_out() const { return timed_out_; }
 
@@ -110,12 +113,13 @@ class Attempt {
     std::size_t draft = 0;
     std::size_t erased = 0;
     std::size_t published = 0;
+    std::size_t small_uploads = 0;
     std::size_t dropped = 0;
   };
 
   [[nodiscard]] Mark mark() const {
-    return {open_->work.mark(), open_->editor.draft().mark(), open_->erased.size(),
-            open_->published.size(), open_->dropped.size()};
+    return {open_->work.mark(),      open_->editor.draft().mark(), open_->erased.size(),
+            open_->published.size(), open_->small_uploads.size(),  open_->dropped.size()};
   }
   void restore(Mark mark);
   // Throws the transaction's failure, which is `error` unless it has another.
@@ -126,6 +130,7 @@ class Attempt {
   std::optional<Open> open_;
   std::optional<TransactionId> id_;
   std::map<std::uint64_t, Mark> savepoints_;
+  std::vector<std::shared_ptr<Staging>> small_uploads_;
   std::optional<ObjectId> lost_write_;
   client::Reservation reservation_;
   bool timed_out_ = false;

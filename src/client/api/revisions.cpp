@@ -40,34 +40,57 @@ auto on_behalf_of(client::Work& view, Step step) {
   }
 }
 
-// Throws NotFound with `missing` unless `has` holds for the revision or the user's view.
-std::unique_ptr<client::Work> open_to_compare(client::Work& view, const Revision& revision,
-                                              const std::function<bool(client::Work&)>& has = {},
-                                              const std::string& missing = {}) {
-  if (!view.is_view()) throw Misuse("an update cannot be compared with a revision: use a view");
-  return on_behalf_of(view, [&] {
-    auto from = std::make_unique<client::Work>(view.client());
-    api::join(*from, revision);
-    if (has && !has(view) && !has(*from)) throw NotFound(missing, {});
-    return from;
-  });
-}
+// A revision that a user's view is compared with.
+class Compared {
+ public:
+  // Throws NotFound with `missing` unless `has` holds for the revision or the user's view.
+  Compared(client::Work& view, Revision revision,
+           const std::function<bool(client::Work&)>& has = {}, const std::string& missing = {})
+      : view_(view), revision_(std::move(revision)) {
+    if (!view.is_view()) throw Misuse("an update cannot be compared with a revision: use a view");
+    step([&] {
+      from_ = std::make_unique<client::Work>(view.client());
+      revision_.id = api::join(*from_, revision_);
+      if (has && !has(view) && !has(*from_)) throw NotFound(missing, {});
+    });
+  }
+
+  [[nodiscard]] client::Work& from() const { return *from_; }
+  [[nodiscard]] client::Work& to() const { return view_; }
+  // Throws NotFound if the revision has been dropped, which is no failure of the user's view.
+  void step(const std::function<void()>& read) const {
+    on_behalf_of(view_, [&] {
+      try {
+        read();
+      } catch (const SnapshotExpired&) {
+        client::Work again(view_.client());
+        api::join(again, revision_);
+        throw;
+      }
+    });
+  }
+
+ private:
+  client::Work& view_;
+  Revision revision_;
+  std::unique_ptr<client::Work> from_;
+};
 
 class ObjectChanges {
  public:
-  ObjectChanges(std::unique_ptr<client::Work> from, client::Work& to, std::optional<FileId> file)
-      : from_(std::move(from)), stream_(*from_, to, file) {}
+  ObjectChanges(Compared states, std::optional<FileId> file)
+      : states_(std::move(states)), stream_(states_.from(), states_.to(), file) {}
 
   const Difference* next() {
     if (next_ == batch_.size()) {
-      batch_ = stream_.next_batch();
+      states_.step([this] { batch_ = stream_.next_batch(); });
       next_ = 0;
     }
     return batch_.empty() ? nullptr : &batch_[next_++];
   }
 
  private:
-  std::unique_ptr<client::Work> from_;
+  Compared states_;
   api::DifferenceStream stream_;
   std::vector<Difference> batch_;
   std::size_t next_ = 0;
@@ -75,13 +98,15 @@ class ObjectChanges {
 
 class KeyChanges {
  public:
-  KeyChanges(client::Work& from, client::Work& to, PageId root) {
-    for (std::optional<PageId> next = 0; next;) {
-      auto some = to.participant().compare(from.participant(),
-                                           {.what = protocol::Compare::Keys{root}, .first = *next});
-      std::ranges::move(some.keys, std::back_inserter(keys_));
-      next = some.next;
-    }
+  KeyChanges(const Compared& states, PageId root) {
+    states.step([&] {
+      for (std::optional<PageId> next = 0; next;) {
+        auto some = states.to().participant().compare(
+            states.from().participant(), {.what = protocol::Compare::Keys{root}, .first = *next});
+        std::ranges::move(some.keys, std::back_inserter(keys_));
+        next = some.next;
+      }
+    });
     std::ranges::sort(keys_, {}, &KeyDifference::key);
   }
 
@@ -174,8 +199,8 @@ View Database::begin_view(const Revision& revision) {
 
 Scan<Difference> View::changes(const Revision& from) & {
   client::Work& view = attempt().open().work;
-  return scan_of<Difference>(
-      attempt_, std::make_shared<ObjectChanges>(open_to_compare(view, from), view, std::nullopt));
+  return scan_of<Difference>(attempt_,
+                             std::make_shared<ObjectChanges>(Compared(view, from), std::nullopt));
 }
 
 Scan<Difference> View::changes(const Revision& from, FileId file) & {
@@ -185,10 +210,10 @@ Scan<Difference> View::changes(const Revision& from, FileId file) & {
         .find(api::key_of(fmt::underlying(file)))
         .has_value();
   };
-  auto old = open_to_compare(
+  Compared old(
       view, from, has_it,
       fmt::format("file {} is in neither the revision nor the view", fmt::underlying(file)));
-  return scan_of<Difference>(attempt_, std::make_shared<ObjectChanges>(std::move(old), view, file));
+  return scan_of<Difference>(attempt_, std::make_shared<ObjectChanges>(std::move(old), file));
 }
 
 Scan<KeyDifference> View::changed_keys(const Revision& from, IndexId index) & {
@@ -198,16 +223,16 @@ Scan<KeyDifference> View::changed_keys(const Revision& from, IndexId index) & {
     root = find_root(state, index).value_or(0);
     return root != 0;
   };
-  const auto old = open_to_compare(
+  const Compared old(
       view, from, has_it,
       fmt::format("index {} is in neither the revision nor the view", fmt::underlying(index)));
-  return scan_of<KeyDifference>(attempt_, std::make_shared<KeyChanges>(*old, view, root));
+  return scan_of<KeyDifference>(attempt_, std::make_shared<KeyChanges>(old, root));
 }
 
 Scan<KeyDifference> View::changed_names(const Revision& from) & {
   client::Work& view = attempt().open().work;
-  return scan_of<KeyDifference>(attempt_, std::make_shared<KeyChanges>(*open_to_compare(view, from),
-                                                                       view, api::roots::names));
+  return scan_of<KeyDifference>(
+      attempt_, std::make_shared<KeyChanges>(Compared(view, from), api::roots::names));
 }
 
 }  // namespace strake

@@ -182,6 +182,7 @@ Chunks Staging::gather(Attempt::Open& open) const {
 void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Object>& old) {
   check_intact();
   if (open.client != client_) throw Misuse("an upload belongs to the Database that made it");
+  check_unspent();
   offered_ = true;
   open.uploads.push_back(shared_from_this());
   // Sending the tail first takes a commit, so the transaction carries as many as it may. Past
@@ -196,6 +197,7 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   carrier_ = publisher.footprint().key;
   if (staged_ == 0) {
     open.objects.put(id, old, tail_);
+    open.small_uploads.push_back(shared_from_this());
     return;
   }
   Chunks chunks = gather(open);
@@ -204,6 +206,10 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   open.work.erase(record_.value());
   open.work.set_aside(bytes_to_unlist);
   open.published.push_back(record_.value());
+}
+
+void Staging::check_unspent() const {
+  if (spent_) gone();
 }
 
 void Staging::check_intact() const {

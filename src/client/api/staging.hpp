@@ -31,6 +31,9 @@ class Staging : public std::enable_shared_from_this<Staging> {
   [[nodiscard]] std::uint64_t size() const { return staged_ + tail_.size(); }
   // Makes the bytes those of `id`, where `old` is stored now.
   void publish(Attempt::Open& open, ObjectId id, const std::optional<Object>& old);
+  // One that has no record to erase must be told of its commit. The second throws NotFound.
+  void note_spent() { spent_ = true; }
+  void check_unspent() const;
 
  private:
   void flush();
@@ -53,6 +56,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   std::uint64_t staged_ = 0;
   std::vector<std::byte> tail_;
   bool offered_ = false;
+  bool spent_ = false;
   bool broken_ = false;
 };
 

@@ -163,12 +163,15 @@ std::uint32_t Participant::join(const Revision& revision) {
 
 protocol::Differences Participant::compare(Participant& from, protocol::Compare request) {
   Lock lock(client_.mutex_);
-  if (from.footprint_.failure) footprint_.fail(*from.footprint_.failure);
   raise_failure();
+  from.raise_failure();
   request.from = from.footprint_.key;
   request.to = footprint_.key;
   const auto call = ask(protocol::RevisionRequest(request));
-  return std::move(expect<protocol::Differences>(await(lock, *call)));
+  // A refusal does not say which has expired, so the caller decides whether this one has failed.
+  protocol::Reply& reply = from.await(lock, *call);
+  raise_failure();
+  return std::move(expect<protocol::Differences>(reply));
 }
 
 std::shared_ptr<Call> Participant::ask(protocol::Request request) {

@@ -28,7 +28,8 @@ std::vector<const Page*> PageSource::read(std::span<const PageId> pages) {
 void PageSource::require_unexpired() const {
   if (!state_.expired()) return;
   throw SnapshotExpired(
-      "the view lasted too long for the server to keep its old versions; run it again");
+      "the view lasted too long for the server to keep its old versions, or its revision was "
+      "dropped; run it again");
 }
 
 ObjectSet PageSource::changed_since(PageId page, CommitNumber since) const {
