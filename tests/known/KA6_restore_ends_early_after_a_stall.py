@@ -1,18 +1,26 @@
-"""A restore does not pass for whole if commits were confirmed while the archive had no room."""
+"""A restore does not pass for whole if commits were confirmed without the archive."""
 
-import os
+import time
 
-from harness import MIB, fill, make_objects, mount, require, within
+from harness import Fault
 from operating import archived, expect_whole_or_warned, put
 
 
-def test_full_disk():
-    disk = mount("archive", "-t", "tmpfs", "-o", "size=64m", "small")
-    server = archived()
-    fill(disk)
-    make_objects(server.connect(), data=os.urandom(8 * MIB))
-    require(within(10, lambda: "is stuck" in server.health()), "the archive to be stuck")
+def confirm_beside(kind, seconds):
+    fault = Fault(kind, "/archive/")
+    server = archived(launcher=fault.launcher)
+    fault.begin()
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        put(server, "old")
     put(server, "confirmed")
     server.kill()
-    (disk / "filler").unlink()
     expect_whole_or_warned("confirmed")
+
+
+def test_hung_disk():
+    confirm_beside("pause", 0)
+
+
+def test_mf10_slow_disk():
+    confirm_beside("slow-force", 13)

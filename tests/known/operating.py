@@ -61,3 +61,23 @@ def flip(file, *places):
             [byte] = os.pread(opened.fileno(), 1, place)
             os.pwrite(opened.fileno(), bytes([byte ^ 0xFF]), place)
         os.fsync(opened.fileno())
+
+
+def starts_on(server, folder, *flags):
+    """As serve_instead, where a refusal is allowed."""
+    try:
+        serve_instead(server, folder, *flags)
+    except AssertionError:
+        return False
+    return True
+
+
+def replace_by_a_restore(server):
+    """Returns the folder that it had. In the new history, "part" is "confirmed"."""
+    earlier = server.folder
+    server.stop()
+    succeed(restore("new"))
+    serve_instead(server, "new", *server.flags)
+    put(server, "confirmed")
+    server.stop()
+    return earlier

@@ -1,0 +1,17 @@
+"""An empty mount point does not pass for the archive of a restored database."""
+
+from pathlib import Path
+
+from harness import cli, succeed, within
+from operating import archived, starts_on
+
+
+def test_from_a_copy_of_the_archive():
+    server = archived()
+    server.stop()
+    Path("archive").rename("copy")
+    Path("archive").mkdir()
+    succeed(cli("restore", "backup", "new", "--archive", "copy"))
+    if starts_on(server, "new", *server.flags):
+        succeed(server.cli("backup", "second"))
+        assert not within(5, lambda: server.health() == "ok"), "it reports good health"
