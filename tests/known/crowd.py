@@ -1,13 +1,12 @@
 """Many connections that repeat one update."""
 
 import contextlib
-import itertools
 import random
 import resource
 import time
 
 import strake
-from harness import background, make_objects
+from harness import background
 
 
 class Crowd:
@@ -30,24 +29,3 @@ class Crowd:
                 db.update(update)
                 self.done += 1
             self.longest_wait = max(self.longest_wait, time.monotonic() - began)
-
-
-def rate_over(seconds, *crowds):
-    before = sum(crowd.done for crowd in crowds)
-    time.sleep(seconds)
-    return (sum(crowd.done for crowd in crowds) - before) / seconds
-
-
-class Ledger:
-    """An index that grows at one end."""
-
-    def __init__(self, db):
-        [self._part] = make_objects(db)
-        self._index = db.update(lambda tx: tx.create_index("ledger"))
-
-    def append(self, tx):
-        tx.bind(self._index, f"{time.monotonic_ns():020}-{random.getrandbits(32)}", self._part)
-
-    def read_and_append(self, tx):
-        list(itertools.islice(tx.scan(self._index, reverse=True), 20))
-        self.append(tx)

@@ -82,37 +82,37 @@ void LockChecker::on_message(core::SessionId session, const protocol::ServerMess
   }
 }
 
-std::optional<std::string> LockChecker::check(const core::Parts& core) {
-  decltype(updates_) open;
-  std::optional<std::string> breach;
-  for (const auto& entry : core.transactions.all()) {
-    const core::Transaction& update = *entry.second;
-    auto found = updates_.extract({update.session, update.key});
-    if (found.empty() || has_number(update)) continue;
-    const Reliance& reliance = open.insert(std::move(found)).position->second;
-    const auto report = [&](std::string_view what, PageId page) {
-      breach = fmt::format("update {} of session {} {} on page {}", update.key, update.session,
-                           what, page);
-    };
-    for (const auto& [page, objects] : reliance.read) {
-      if (!has_locked(core, update, page, objects)) report("has lost a lock", page);
-    }
-    for (const auto& [id, writer] : core.transactions.all()) {
-      if (writer.get() == &update || !is_logged(*writer)) continue;
-      writer->for_each_page([&](const PageRedo& redo) {
-        if (redo.page == check_out_page || redo.page == revision_orders) return;
-        const ObjectSet* read = find_in(reliance.read, redo.page);
-        if (read != nullptr && read->overlap(redo.changed()))
-          report("has been overwritten", redo.page);
-        if (!reliance.absent.empty() && file_of(core, redo.page) == tree_file &&
-            adds_any(redo, reliance.absent)) {
-          report("needs a key absent that has been added", redo.page);
-        }
-      });
-    }
+std::optional<std::string> LockChecker::Reliance::breach(const core::Parts& core,
+                                                         const core::Transaction& update) const {
+  for (const auto& [page, objects] : read) {
+    if (!has_locked(core, update, page, objects))
+      return fmt::format("has lost a lock on page {}", page);
   }
-  updates_ = std::move(open);
-  return breach;
+  std::optional<std::string> found;
+  const auto look_at = [&](const PageRedo& redo) {
+    if (redo.page == check_out_page || redo.page == revision_orders) return;
+    const ObjectSet* objects = find_in(read, redo.page);
+    if (objects != nullptr && objects->overlap(redo.changed()))
+      found = fmt::format("has been overwritten on page {}", redo.page);
+    if (!absent.empty() && file_of(core, redo.page) == tree_file && adds_any(redo, absent))
+      found = fmt::format("needs a key absent that has been added on page {}", redo.page);
+  };
+  for (const auto& [id, writer] : core.transactions.all()) {
+    if (writer.get() != &update && is_logged(*writer)) writer->for_each_page(look_at);
+  }
+  return found;
+}
+
+std::optional<std::string> LockChecker::check(const core::Parts& core) {
+  auto known = std::exchange(updates_, {});
+  for (const auto& [id, update] : core.transactions.all()) {
+    auto found = known.extract({update->session, update->key});
+    if (found.empty() || has_number(*update)) continue;
+    if (const auto breach = found.mapped().breach(core, *update))
+      return fmt::format("update {} of session {} {}", update->key, update->session, *breach);
+    updates_.insert(std::move(found));
+  }
+  return std::nullopt;
 }
 
 }  // namespace strake::sim

@@ -24,6 +24,9 @@ class LockChecker {
   struct Reliance {
     std::map<PageId, ObjectSet> read;
     std::set<tree::KeyPrint> absent;
+
+    [[nodiscard]] std::optional<std::string> breach(const core::Parts& core,
+                                                    const core::Transaction& update) const;
   };
   struct Fetch {
     protocol::Key key = 0;

@@ -1,7 +1,5 @@
 #include "sim/wait_checker.hpp"
 
-#include <set>
-
 #include <fmt/format.h>
 
 namespace strake::core {
@@ -52,6 +50,16 @@ std::string WaitChecker::describe(const Transaction& update) {
   return text;
 }
 
+void WaitChecker::strike_followers(const Transactions& transactions,
+                                   std::vector<const Locker*> moving,
+                                   std::set<std::uint64_t>& asleep) {
+  for (std::size_t next = 0; next < moving.size(); ++next) {
+    for (const std::uint64_t id : moving[next]->watchers_) {
+      if (asleep.erase(id) > 0) moving.push_back(transactions.find(id));
+    }
+  }
+}
+
 std::optional<std::string> WaitChecker::check(const Transactions& transactions, Time now) {
   const auto report = [&](const Transaction& update, std::string_view what) {
     std::string text = fmt::format("locker {} {}", update.id(), what);
@@ -91,11 +99,7 @@ std::optional<std::string> WaitChecker::check(const Transactions& transactions, 
       moving.push_back(update.get());
     }
   }
-  for (std::size_t next = 0; next < moving.size(); ++next) {
-    for (const std::uint64_t id : moving[next]->watchers_) {
-      if (asleep.erase(id) > 0) moving.push_back(transactions.find(id));
-    }
-  }
+  strike_followers(transactions, std::move(moving), asleep);
   if (asleep.empty()) return std::nullopt;
   return report(*transactions.find(*asleep.begin()), "waits, and nothing will wake it");
 }

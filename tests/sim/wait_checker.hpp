@@ -1,4 +1,6 @@
 #pragma once
+#include <set>
+
 #include "core/transactions.hpp"
 
 namespace strake::core {
@@ -16,6 +18,8 @@ class WaitChecker {
   [[nodiscard]] static std::optional<std::string> check(const Transactions& transactions, Time now);
 
  private:
+  static void strike_followers(const Transactions& transactions, std::vector<const Locker*> moving,
+                               std::set<std::uint64_t>& asleep);
   [[nodiscard]] static std::string describe(const Transaction& update);
   [[nodiscard]] static bool is_blocked(const Locker& locker);
   [[nodiscard]] static std::vector<Blocker> cycle_through(const Transactions& transactions,

@@ -69,6 +69,8 @@ void Worker::keep_crate() {
     std::ignore = database_.check_out(file, keeper_);
   } catch (const NotFound&) {
     return;
+  } catch (const ClaimLost&) {
+    return;  // Another thread's check-out of it has been broken.
   }
   const bool exists = database_.view([&](View& view) { return view.file(name) == file; });
   const std::vector<CheckOut> own = own_check_outs();
