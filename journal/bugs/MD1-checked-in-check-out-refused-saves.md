@@ -9,7 +9,7 @@ table. And checking out a file, unawares, excused the draft of an object in it.
 memory.
 
 **Fix.** The server stores the opposite: a mark for each forgotten one. A check-out lists the table only if it repeats an object or file of the connection's own, and
-only then excuses a loss that is not yet known. A broken check-out that another tool of the account checks in still ends for all its tools, as the guide promises.
+only then excuses a loss that is not yet known. The check-in of a broken one leaves a mark too, since another tool may make it.
 
 **Test.** `ForgottenCheckOut.MD*`.
 

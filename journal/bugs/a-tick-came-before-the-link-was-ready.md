@@ -9,6 +9,6 @@ a segmentation fault within 25 s.
 
 **Fix.** `9ff28e8a` starts the line last.
 
-**Test.** The suite has none that aims at this. With the fix, the same six processes made 9,884 connections, and the three scripts hold.
+**Test.** `Machine.tick_at_start` slows the starting thread at each allocation, and crashes without the fix. With the fix, the same six processes made 9,884 connections, and the three scripts hold.
 
 **Cost.** None.

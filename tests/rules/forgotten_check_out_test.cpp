@@ -106,6 +106,16 @@ TEST_F(ForgottenCheckOut, MD8CheckingOutItsFileUnawaresExcusesNothing) {
   expect_refused(p);
 }
 
+TEST_F(ForgottenCheckOut, MD8NorDoesAnotherToolsCheckInOfABrokenOne) {
+  const CheckOutNumber number = ana.check_out(p);
+  c.db.break_check_out(number);
+  b.write({p}, "B");
+  other_tool.check_in(number);
+  expect_refused(p);
+  std::ignore = ana.check_out(p);
+  save(p);
+}
+
 TEST_F(ForgottenCheckOut, MD10ACheckOutBesideAFilesTakesOneRoundTrip) {
   std::ignore = ana.check_out(file);
   const std::uint64_t before = ana.counters().round_trips;

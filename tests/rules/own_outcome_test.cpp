@@ -179,6 +179,17 @@ TEST_F(OwnOutcome, R9AnInnerDoubtDoesNotLendItsIdToTheUpdateAroundIt) {
   EXPECT_THAT(message, testing::HasSubstr(inner_id.to_string()));
 }
 
+TEST_F(OwnOutcome, KC9GuessedIdsCostAnUpdateOneRerun) {
+  TransactionId guess = a.db.update([](Transaction& txn) { return txn.id(); });
+  for (int i = 0; i < 100; ++i) {
+    ++guess.sequence;
+    EXPECT_EQ(b.db.outcome(guess).outcome, Outcome::aborted);
+  }
+  int attempts = 0;
+  a.db.update([&](Transaction& txn) { set(txn, p, std::to_string(++attempts)); });
+  EXPECT_LE(attempts, 2);
+}
+
 class Nested : public Stage {
  protected:
   using Step = std::function<void(Transaction&)>;

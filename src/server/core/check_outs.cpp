@@ -13,9 +13,11 @@ CheckOutNumber number_in(const protocol::CheckOutTerms::Change& change) {
   return std::visit([](const auto& any) { return any.number; }, change);
 }
 
-bool forgets(const protocol::CheckOutTerms::Change& change) {
-  const auto* order = std::get_if<protocol::BreakCheckOut>(&change);
-  return order != nullptr && order->forget;
+// Whether it takes away the check-out's record of a loss, of which its connection may not know.
+bool leaves_a_mark(const protocol::CheckOutTerms::Change& change, const CheckOutTable& table) {
+  if (const auto* order = std::get_if<protocol::BreakCheckOut>(&change)) return order->forget;
+  const CheckedOut* ended = table.find(number_in(change));
+  return ended != nullptr && ended->broken_by;
 }
 
 // What a check-out covers on each page, be it through a file.
@@ -260,10 +262,10 @@ void CheckOuts::on_logged(Transaction& transaction, CommitNumber commit) {
   if (own != nullptr && own->terms.change) {
     const CheckOutNumber number = number_in(*own->terms.change);
     const CheckOutSlot slot = table_.slot_for(number);
+    if (leaves_a_mark(*own->terms.change, table_)) forgotten_.add(number);
     if (table_.find(number) != nullptr) table_.erase(slot);
     if (own->after) table_.insert(slot, std::move(*own->after));
     table_.note_change(number, commit);
-    if (forgets(*own->terms.change)) forgotten_.add(number);
   } else if (const PageRedo* replacement = replacement_in(transaction)) {
     load(page_left_by(*replacement));
   }
@@ -388,7 +390,7 @@ Redo CheckOuts::redo_for(const protocol::CheckOutTerms::Change& change, const Af
   }
   if (after) to_put[slot] = &*after;
   const auto [mark_slot, new_mark] = forgotten_.next_mark(number);
-  if (forgets(change)) to_put[mark_slot] = &new_mark;
+  if (leaves_a_mark(change, table_)) to_put[mark_slot] = &new_mark;
   for (const auto& [place, check_out] : to_put) put_check_out(redo, place, *check_out);
   return redo.finish();
 }

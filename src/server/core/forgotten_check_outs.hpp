@@ -4,8 +4,9 @@
 
 namespace strake::core {
 
-// The numbers of the check-outs that were last forgotten, so that the connections which took them
-// can be told. Each leaves a *mark* in a ring of slots, above those of all check-outs.
+// The numbers of the check-outs that were last forgotten, or checked in once broken, so that the
+// connections which took them can be told. Each leaves a *mark* in a ring of slots, above those of
+// all check-outs.
 class ForgottenCheckOuts {
  public:
   // Takes the marks out of what the page holds.
