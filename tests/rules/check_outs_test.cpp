@@ -27,7 +27,12 @@ class CheckOutRules : public Stage {
   // Damages the stored check-outs, or mends them again.
   void flip() {
     auto& images = server.disk().contents("pages/images");
-    images.at(text_of(Bytes(images)).rfind("ilge pump") - 1) ^= std::byte{1};
+    const std::string_view text = text_of(Bytes(images));
+    constexpr std::string_view label = "ilge pump";
+    ASSERT_NE(text.find(label), std::string_view::npos);
+    // A page that has been moved leaves a dead image, before or after the live one.
+    for (auto at = text.find(label); at != std::string_view::npos; at = text.find(label, at + 1))
+      images.at(at - 1) ^= std::byte{1};
   }
 
   void restart_with_damage() {
