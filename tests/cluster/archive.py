@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import shutil
 from pathlib import Path
 
 from machines import Cluster
@@ -155,6 +156,20 @@ def test_members_that_all_lack_their_archive_are_reported():
         machine.flags = []
         machine.start()
     cluster.await_problem("running without its archive")
+    for machine in cluster.roles()[:2]:
+        (machine.folder / "archive-link").unlink()
+    cluster.await_status(lambda status: any("has no archive" in one for one in status["problems"]))
+
+
+def test_a_folder_that_its_archive_shows_to_be_old_founds_no_cluster():
+    server = Server("--archive", Path("archive").resolve())
+    server.stop()
+    first = Cluster().machines[0]
+    shutil.copytree(server.folder, first.folder)
+    succeed(cli("adopt", first.folder, "--current"))
+    server.account("later", "read-write")
+    refused = first.cli("cluster", "init", first.folder, "--address", first.address)
+    assert refused.returncode == 19 and "old disk" in refused.stderr, refused.stderr
 
 
 def test_one_history_has_the_archive_at_a_time():
@@ -174,7 +189,7 @@ def test_one_history_has_the_archive_at_a_time():
     server.start()
     assert within(HANG_TIME, lambda: "no backup" in server.health())
     server.stop()
-    refused = standby.cli("serve", standby.folder, "--memory", "256MiB", *flags)
+    refused = standby.cli("serve", standby.folder, "--memory", "256MiB")
     assert refused.returncode == 19 and "went on as history" in refused.stderr, refused.stderr
 
     succeed(cli("adopt", standby.folder, "--current"))

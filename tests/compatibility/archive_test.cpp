@@ -167,6 +167,7 @@ TEST_F(OldArchive, CatchesUpAndCarriesOnAcrossTheUpgrade) {
   ASSERT_TRUE(before.contains("name behind"));
   // Release 0.1 recorded no backup. The restore below is still of the one that it took.
   EXPECT_TRUE(eventually([&] { return server.log().find("has no backup") != std::string::npos; }));
+  EXPECT_THAT(server.log(), testing::Not(HasSubstr(" gap")));
   ASSERT_THAT(run_at(url, {"backup", copy.path() / "later"}), succeeds());
   EXPECT_TRUE(
       eventually([&] { return run_at(url, {"status"}).out.find("PROBLEM") == std::string::npos; }));

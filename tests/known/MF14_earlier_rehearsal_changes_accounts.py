@@ -3,20 +3,19 @@
 from pathlib import Path
 
 from harness import Server, attempt, cli, succeed
-from operating import archived, put, restore, serve_instead, starts_on
+from operating import archived, put, restore, serve_instead
 
 
-def test_that_is_served_again():
+def test_that_revoked_an_account_then():
     live, trial = archived(), Server()
     live.account("ann", "read-write")
     succeed(restore("spare"))
     serve_instead(trial, "spare", "--archive", Path("its-own").resolve())
     succeed(cli("backup", "second", "--url", succeed(cli("url", "spare"))))
+    succeed(cli("user", "revoke", "spare", "ann"))
     trial.stop()
     succeed(attempt("cp", "-aT", "its-own", "archive"))  # As 0.3.0 would have left it.
     put(live, "confirmed")
-    if starts_on(trial, "spare", *live.flags):
-        cli("user", "revoke", "spare", "ann")
     live.kill()
     restore("restored")
     assert "ann" in succeed(cli("user", "list", "restored")), "the rehearsal's revocation is kept"

@@ -21,6 +21,11 @@ class Takeover : public FaultyArchive {
     EXPECT_THAT(run_strake({"restore", backup, later.folder(), "--archive", archive}), succeeds());
   }
 
+  void adopt_later() const {
+    fs::copy(server.folder(), later.folder(), fs::copy_options::recursive);
+    EXPECT_THAT(run_strake({"adopt", later.folder(), "--new-history"}), succeeds());
+  }
+
   // Gives its history.
   std::string serve_later() {
     later.start();
@@ -63,8 +68,7 @@ TEST_F(Takeover, KA3BarsTheFolderFromBeforeARestoreWhateverTheClocks) {
 
 TEST_F(Takeover, KA3BarsTheFolderThatAnAdoptionLeftUntilAnOperatorKeepsIt) {
   server.stop();
-  fs::copy(server.folder(), later.folder(), fs::copy_options::recursive);
-  ASSERT_THAT(run_strake({"adopt", later.folder(), "--new-history"}), succeeds());
+  adopt_later();
   const std::string history = serve_later();
   EXPECT_THAT(revoke(later.folder(), "ann"), succeeds());
   ASSERT_THAT(keep_the_earlier(), succeeds()) << "as for a copy, by one who knows of no other";
@@ -143,6 +147,74 @@ TEST_F(Takeover, LA1IsRefusedWhileTheServerCannotWriteItsArchive) {
   faults.turn_on("bad-sector");
   server.start();
   ASSERT_TRUE(reports("is stuck"));
+  expect_refusal(later, copied_folder, "is running");
+}
+
+TEST_F(Takeover, MF1IsNotUndoneByAdoptingTheLaterDataInTheEarlierFolder) {
+  server.stop();
+  restore_later();
+  const std::string history = serve_later();
+  later.stop();
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(server, halted, history));
+  for (const char* part : {"log", "pages", "state"}) fs::remove_all(server.folder() / part);
+  ASSERT_THAT(run({"cp", "-aT", later.folder(), server.folder()}), succeeds());
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
+  server.start();
+  EXPECT_THAT(ask({"get", "note"}), prints("later"));
+}
+
+TEST_F(Takeover, MF2IsRecordedThoughNoFileCanBeGivenBytes) {
+  server.stop();
+  restore_later();
+  fs::create_directory(earlier_archive / draft_of("superseded"));
+  later.start();
+  later.kill();
+  expect_refusal(server, halted, "went on as another history");
+}
+
+TEST_F(Takeover, MF3AnAccountCanBeRevokedWhileTheServerWaits) {
+  server.stop();
+  fs::rename(archive, scratch.path() / "away");
+  server.start_waiting();
+  EXPECT_THAT(revoke(server.folder(), "ann"), succeeds());
+  fs::rename(scratch.path() / "away", archive);
+  server.await_ready();
+  ASSERT_TRUE(healthy());
+  EXPECT_THAT(restore(), is_silent());
+  EXPECT_EQ(accounts_in(target), "admin");
+}
+
+TEST_F(Takeover, MF5IsNotMadeByAnEarlierHistoryWhoseFilesWereRemoved) {
+  server.stop();
+  adopt_later();
+  const std::string history = serve_later();
+  later.stop();
+  fs::remove_all(earlier_archive);
+  fs::create_directory(earlier_archive);
+  expect_refusal(server, halted, history);
+  later.start();
+}
+
+TEST_F(Takeover, MF6ShowsThatACopyLacksTheLaterHistory) {
+  server.stop();
+  restore_later();
+  const std::string history = serve_later();
+  later.stop();
+  fs::remove_all(archive / history);
+  EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, history));
+  EXPECT_THAT(restore(), warns("went on as history " + history));
+}
+
+TEST_F(Takeover, MF14IsRefusedToATrialThatAnEarlierReleaseLetIn) {
+  server.stop();
+  restore_later();
+  const std::string history = serve_later();
+  later.stop();
+  fs::remove(earlier_archive / "superseded");
+  fs::rename(archive / history, target);
+  server.start();
+  ASSERT_TRUE(healthy());
+  fs::rename(target, archive / history);
   expect_refusal(later, copied_folder, "is running");
 }
 

@@ -59,7 +59,9 @@ std::uint64_t ArchiveState::place_of(const std::filesystem::path& archive) {
 Pedigree pedigree_of(const Directory& database, std::uint64_t history,
                      const std::optional<Accounts>& accounts) {
   Pedigree pedigree = Pedigree::of(history, accounts);
-  pedigree.ancestors.push_back(whatever_state(database).history);
+  const ArchiveState state = whatever_state(database);
+  pedigree.ancestors.push_back(state.history);
+  pedigree.was_archived = state.history == history && state.has_had_files();
   return pedigree;
 }
 

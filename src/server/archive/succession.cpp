@@ -42,7 +42,13 @@ std::optional<std::uint64_t> successor_of(const Directory& archive, std::uint64_
 }
 
 void record(const Directory& folder, std::uint64_t successor, std::string_view words = "") {
-  replace_file(folder, record_file, fmt::format("{}{}\n", history_folder_name(successor), words));
+  try {
+    replace_file(folder, record_file, fmt::format("{}{}\n", history_folder_name(successor), words));
+  } catch (const DiskError&) {
+    if (!words.empty()) throw;
+    PrivateFile(folder, record_file, O_WRONLY | O_CREAT).force();  // It needs no room.
+    folder.force();
+  }
 }
 
 bool is_new_to(const Directory& archive, std::uint64_t history) {
@@ -123,6 +129,10 @@ void require_unattended(const Directory& archive, std::uint64_t history) {
   }
 }
 
+bool descends_from(const Pedigree& pedigree, std::uint64_t history) {
+  return std::ranges::count(pedigree.ancestors, history) > 0;
+}
+
 // Those that a takeover would bar.
 std::vector<Pedigree> check_takeover(const Directory& archive, const Pedigree& own) {
   if (const auto successor = successor_of(archive, own.history)) {
@@ -131,7 +141,9 @@ std::vector<Pedigree> check_takeover(const Directory& archive, const Pedigree& o
   if (!is_new_to(archive, own.history)) return {};
   std::vector<Pedigree> rivals = rivals_of(archive, own);
   for (const Pedigree& rival : rivals) {
-    if (std::ranges::count(rival.ancestors, own.history) > 0) {
+    // One that has lost its files here, or had them elsewhere, is no new history.
+    if (descends_from(rival, own.history) ||
+        (own.was_archived && !descends_from(own, rival.history))) {
       throw Superseded(archive, own.history, rival.history);
     }
     require_unattended(archive, rival.history);
@@ -169,8 +181,9 @@ Pedigree Pedigree::of(std::uint64_t history, const std::optional<Accounts>& acco
 }
 
 Superseded::Superseded(const Directory& archive, std::uint64_t history, std::uint64_t successor)
-    : Error(fmt::format("the archive in {} shows that the database went on as history {}",
-                        archive.path().string(), history_folder_name(successor))),
+    : Error(fmt::format(
+          "the archive in {} shows that the database went on as {}", archive.path().string(),
+          successor != 0 ? "history " + history_folder_name(successor) : "another history")),
       folder_(std::make_shared<const std::filesystem::path>(archive.path() /
                                                             history_folder_name(history))) {}
 
@@ -185,7 +198,25 @@ void require_live(const Directory& archive, const Pedigree& own) { check_takeove
 std::optional<PrivateFile> take_archive_over(const Directory& archive, const Pedigree& own) {
   const std::vector<PrivateFile> locks = bar(archive, check_takeover(archive, own), own.history);
   if (locks.empty()) return std::nullopt;
-  return attend(archive.make_child(history_folder_name(own.history)));
+  try {
+    return attend(archive.make_child(history_folder_name(own.history)));
+  } catch (const DiskError&) {
+    return std::nullopt;  // The archiver needs that folder too, and reports it.
+  }
+}
+
+void require_no_running_ancestor(const Directory& archive, const Pedigree& own) {
+  for (const std::uint64_t ancestor : own.ancestors) {
+    if (ancestor != own.history && folder_of(archive, ancestor) &&
+        !successor_of(archive, ancestor)) {
+      require_unattended(archive, ancestor);
+    }
+  }
+}
+
+std::optional<std::uint64_t> missing_successor_of(const Directory& archive, std::uint64_t history) {
+  const std::uint64_t successor = successor_of(archive, history).value_or(0);
+  return successor != 0 && !folder_of(archive, successor) ? std::optional(successor) : std::nullopt;
 }
 
 void take_archive_back(const Directory& archive, const Pedigree& own) {

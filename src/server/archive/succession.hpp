@@ -12,6 +12,7 @@ struct Pedigree {
   std::uint64_t history = 0;
   std::string origin;  // Empty if it is unknown.
   std::vector<std::uint64_t> ancestors;
+  bool was_archived = false;  // Some archive has had files of this history.
 
   [[nodiscard]] static Pedigree of(std::uint64_t history, const std::optional<Accounts>& accounts);
 };
@@ -39,6 +40,11 @@ void require_live(const Directory& archive, const Pedigree& own);
 // On an operator's word, makes the history the live one again, and gives up those that followed it.
 // Throws CopiedFolder while one of those is attended.
 void take_archive_back(const Directory& archive, const Pedigree& own);
+// Throws CopiedFolder for a trial that release 0.3 let into the archive, beside its original.
+void require_no_running_ancestor(const Directory& archive, const Pedigree& own);
+// The history that took the archive over from this one, if the archive has no folder of it.
+[[nodiscard]] std::optional<std::uint64_t> missing_successor_of(const Directory& archive,
+                                                                std::uint64_t history);
 [[nodiscard]] bool was_given_up(const Directory& archive, std::uint64_t history);
 
 // Release 0.3 recorded no takeover. This throws Superseded for the history that it has `noted`, or

@@ -292,9 +292,9 @@ std::string Folder::advice_if_superseded() const {
 }
 
 // If the archive is out of reach, the first start that reaches it is refused again.
-void Folder::take_back_archive() const {
+void Folder::take_back_archive(std::uint64_t history) const {
   const fs::path folder = read_needed_file(directory_, superseded_file);
-  const std::uint64_t history = std::strtoull(folder.filename().c_str(), nullptr, 16);
+  // Another history's data may have been copied over this folder's.
   if (folder.filename() != history_folder_name(history)) return;
   if (const auto archive = Directory::find(folder.parent_path())) {
     take_archive_back(*archive, pedigree_of(directory_, history, accounts()));
@@ -335,7 +335,9 @@ void Folder::adopt(bool new_history) const {
   } else if (has_archive(directory_) && (directory_.contains(behind_file) || noted_behind())) {
     link_unreached_archive(directory_, "");  // It counts only if a start names it again.
   }
-  if (!new_history && directory_.contains(superseded_file)) take_back_archive();
+  if (!new_history && directory_.contains(superseded_file)) {
+    take_back_archive(storage::read_root(disk).identity.history);
+  }
   if (directory_.remove(superseded_file)) directory_.force();
   if (noted_behind()) {
     const PrivateFile file(directory_, address_file, O_WRONLY);

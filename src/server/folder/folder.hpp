@@ -89,7 +89,7 @@ class Folder {
   [[nodiscard]] Keys keys_of(const Accounts& accounts) const;
   void note_inheritance() const;
   [[nodiscard]] bool noted_behind() const;
-  void take_back_archive() const;
+  void take_back_archive(std::uint64_t history) const;
 
   Directory directory_;
   Keys keys_;

@@ -28,15 +28,19 @@ void note_archive(const Folder& folder, const std::filesystem::path& archive,
   }
 }
 
-std::optional<std::string> lack_of_archive(ArchiveGate& gate, const Folder& folder) {
+bool surely_has_archive(const Folder& folder) {
   const Directory& database = folder.directory();
-  if (gate.is_open() || !has_archive(database)) return std::nullopt;
   // With neither, the link says only that an earlier release may have had one.
-  if (!ArchiveState::is_in(database) && read_link(database).archive.empty()) return std::nullopt;
+  return has_archive(database) &&
+         (ArchiveState::is_in(database) || !read_link(database).archive.empty());
+}
+
+std::optional<std::string> lack_of_archive(ArchiveGate& gate, const Folder& folder) {
+  if (gate.is_open() || !surely_has_archive(folder)) return std::nullopt;
   return fmt::format(
       "the server is running without its archive, so new commits are only on the database's disk. "
       "Start it with `archive` set or, to stop archiving, remove {}",
-      link_path(database).string());
+      link_path(folder.directory()).string());
 }
 
 StoreOptions with_log_kept_for_archive(const Folder& folder, StoreOptions options) {

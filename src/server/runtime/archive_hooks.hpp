@@ -14,6 +14,7 @@ using OnUnarchived = std::function<void(const std::string& why)>;
 // For a server that is given an archive: tells commands and later starts of it.
 void note_archive(const Folder& folder, const std::filesystem::path& archive,
                   std::uint64_t history);
+[[nodiscard]] bool surely_has_archive(const Folder& folder);
 // The problem of a server that was not given the archive which its folder has.
 [[nodiscard]] std::optional<std::string> lack_of_archive(ArchiveGate& gate, const Folder& folder);
 

@@ -10,6 +10,7 @@
 #include "core/status.hpp"
 #include "folder/errors.hpp"
 #include "net/threads.hpp"
+#include "runtime/archive_hooks.hpp"
 #include "runtime/archive_watch.hpp"
 #include "runtime/monitor/monitor.hpp"
 #include "runtime/stop_signals.hpp"
@@ -41,6 +42,7 @@ class ArchiveInquiry {
     }
   }
 
+  [[nodiscard]] const Folder& folder() const { return folder_; }
   [[nodiscard]] std::string silence() const {
     const bool both = named_ && !link_.archive.empty() && !is_same(*named_, link_.archive);
     return fmt::format("{}{} has not answered", named_.value_or(link_.archive).string(),
@@ -51,14 +53,16 @@ class ArchiveInquiry {
   [[nodiscard]] std::optional<std::string> attempt() const {
     try {
       const bool found = named_ && judge_by(*named_, is_known(*named_));
-      if (link_.archive.empty() || (named_ && is_same(*named_, link_.archive))) return std::nullopt;
-      if (named_ && leads_to_same(*named_, link_.archive)) {
-        judge_by(link_.archive, is_known(link_.archive));
-      } else {
+      if (!link_.archive.empty() && !(named_ && is_same(*named_, link_.archive))) {
         // One that was moved has all that it had. A copy's path may be of another machine.
-        judge_by(link_.archive, link_.reached && link_.is_own && !found);
+        judge_by(link_.archive, named_ && leads_to_same(*named_, link_.archive)
+                                    ? is_known(link_.archive)
+                                    : link_.reached && link_.is_own && !found);
       }
+      if (named_) take_over(*named_);
       return std::nullopt;
+    } catch (const Superseded&) {
+      throw;
     } catch (const Halted&) {
       throw;
     } catch (const CopiedFolder&) {
@@ -81,6 +85,18 @@ class ArchiveInquiry {
     }
   }
 
+  // Before any commit, or nothing would bar the earlier folder.
+  void take_over(const fs::path& path) const {
+    std::optional<Directory> archive;
+    try {
+      archive.emplace(path);
+    } catch (const DiskError&) {
+      return;  // It is not needed, and the archiver reports it.
+    }
+    require_no_running_ancestor(*archive, pedigree_);
+    std::ignore = take_archive_over(*archive, pedigree_);
+  }
+
   // Whether it is known to have files.
   [[nodiscard]] bool is_known(const fs::path& archive) const {
     return state_.place == ArchiveState::place_of(archive) ||
@@ -99,8 +115,6 @@ class ArchiveInquiry {
       if (own) require_known_end(*own, state_.history, epochs_, accounts_);
     } catch (const ForeignArchive& proof) {
       refuse_old_disk(folder_.path(), path, proof);
-    } catch (const Superseded& proof) {
-      refuse_superseded(folder_, proof);
     } catch (const DiskError&) {
       if (needed || (own && path == named_)) throw;
     }
@@ -148,54 +162,90 @@ class Vigil {
   std::optional<Monitor> monitor_;
 };
 
-// It is left behind if it hangs.
-class InquiryThread {
+}  // namespace
+
+// Its thread is left behind if it hangs.
+class ArchiveWait::Attempt {
  public:
-  explicit InquiryThread(const ArchiveInquiry& inquiry) {
+  explicit Attempt(const ArchiveInquiry& inquiry) : inquiry_(inquiry) {
     const auto task = std::make_shared<std::packaged_task<std::optional<std::string>()>>(
         std::bind_front(&ArchiveInquiry::attempt, inquiry));
     obstacle_ = task->get_future();
     thread_ = net::start_thread("strake-inquiry", [task] { (*task)(); });
   }
-  InquiryThread(const InquiryThread&) = delete;
-  InquiryThread& operator=(const InquiryThread&) = delete;
-  ~InquiryThread() {
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt() {
     if (thread_.joinable()) thread_.detach();
   }
 
-  [[nodiscard]] bool ends_within(Duration patience) const {
-    return obstacle_.wait_for(patience) == std::future_status::ready;
+  [[nodiscard]] const ArchiveInquiry& inquiry() const { return inquiry_; }
+  [[nodiscard]] Duration age() const { return LeaseClock::now() - began_; }
+  [[nodiscard]] bool ends_soon() {
+    if (obstacle_.wait_for(link_interval) != std::future_status::ready) return false;
+    if (thread_.joinable()) thread_.join();
+    return true;
   }
-  [[nodiscard]] std::optional<std::string> obstacle() {
-    thread_.join();
-    return obstacle_.get();
-  }
+  [[nodiscard]] std::optional<std::string> obstacle() const { return obstacle_.get(); }
 
  private:
-  std::future<std::optional<std::string>> obstacle_;
+  const ArchiveInquiry inquiry_;
+  const Time began_ = LeaseClock::now();
+  std::shared_future<std::optional<std::string>> obstacle_;
   std::jthread thread_;
 };
 
-}  // namespace
+ArchiveWait::ArchiveWait(const ServeOptions& options)
+    : options_(options), patience_(usual_reading) {}
 
-bool await_archives_end(const ServeOptions& options, const Folder& folder, const Store& store) {
-  const ArchiveInquiry inquiry(options.archive, folder, store);
-  std::optional<InquiryThread> attempt;
+ArchiveWait::~ArchiveWait() = default;
+
+bool ArchiveWait::is_over(const Folder& folder, const Store& store) {
+  const Directory& database = folder.directory();
+  // Even a folder that knows of no archive may be a snapshot from before it had this one.
+  if (!attempt_ && options_.archive && !has_archive(database) && !ArchiveState::is_in(database)) {
+    note_archive(folder, *options_.archive, store.history());
+  }
+  if (!has_archive(database)) return true;
+  attempt_ = std::make_unique<Attempt>(ArchiveInquiry(options_.archive, folder, store));
+  while (!attempt_->ends_soon()) {
+    if (attempt_->age() > patience_ || !has_archive(database)) return false;
+  }
+  try {
+    return !attempt_->obstacle();
+  } catch (const Superseded& proof) {
+    refuse_superseded(folder, proof);
+  }
+}
+
+// No verdict counts here, since commands may have changed the folder.
+bool ArchiveWait::sit_out() {
+  const ArchiveInquiry inquiry = attempt_->inquiry();
   std::optional<Vigil> vigil;
-  while (has_archive(folder.directory())) {
-    if (!attempt) attempt.emplace(inquiry);
-    std::optional<std::string> obstacle = inquiry.silence();
-    if (attempt->ends_within(usual_reading)) {
-      obstacle = attempt->obstacle();
-      attempt.reset();
+  while (has_archive(inquiry.folder().directory()) && !(vigil && vigil->is_stopped())) {
+    const bool ended = attempt_->ends_soon();
+    std::optional<std::string> obstacle;
+    try {
+      obstacle = ended ? attempt_->obstacle() : inquiry.silence();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next start judges.
     }
-    if (vigil && vigil->is_stopped()) break;
-    if (!obstacle) return true;
-    if (!vigil) vigil.emplace(options.metrics, folder, *obstacle);
+    patience_ = usual_reading + 2 * attempt_->age();
+    if (!obstacle) break;
+    if (!vigil) vigil.emplace(options_.metrics, inquiry.folder(), *obstacle);
     vigil->tell(*obstacle);
+    if (!ended) continue;
     std::this_thread::sleep_for(link_interval);
+    attempt_ = std::make_unique<Attempt>(inquiry);
   }
   return !vigil || !vigil->is_stopped();
+}
+
+void require_no_proof_in_archive(const Folder& folder, const Store& store) {
+  try {
+    std::ignore = ArchiveInquiry(std::nullopt, folder, store).attempt();
+  } catch (const Superseded& proof) {
+    refuse_superseded(folder, proof);
+  }
 }
 
 }  // namespace strake::server

@@ -4,13 +4,28 @@
 
 #include <fmt/core.h>
 
+#include "archive/link.hpp"
+#include "archive/state.hpp"
 #include "base/mutex.hpp"
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "net/threads.hpp"
+#include "runtime/archive_hooks.hpp"
 #include "store/ownership.hpp"
 
 namespace strake::server {
+namespace {
+
+// A member may have yet to copy the database, or to repair it.
+std::optional<Accounts> accounts_if_any(const Folder& folder) {
+  try {
+    return folder.accounts();
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
 
 void refuse_old_disk(const std::filesystem::path& database, const std::filesystem::path& archive,
                      const ForeignArchive& proof) {
@@ -34,8 +49,9 @@ void refuse_superseded(const Folder& folder, const Superseded& proof) {
 // Owns all that it uses but the alarm, so that one which hangs can outlive the server.
 class ArchiveWatch::Rounds {
  public:
-  Rounds(std::filesystem::path archive, Folder folder, Pedigree pedigree, Alarm& alarm)
+  Rounds(std::filesystem::path archive, bool named, Folder folder, Pedigree pedigree, Alarm& alarm)
       : archive_(std::move(archive)),
+        named_(named),
         folder_(std::move(folder)),
         pedigree_(std::move(pedigree)),
         alarm_(&alarm) {}
@@ -93,8 +109,9 @@ class ArchiveWatch::Rounds {
 
   void look() {
     const Directory archive(archive_);
-    require_live(archive, pedigree_);
     const auto own = archive.find_child(history_folder_name(pedigree_.history));
+    if (own || named_) require_live(archive, pedigree_);
+    if (named_ && !attendance_) require_no_running_ancestor(archive, pedigree_);
     if (!own) return;
     if (!attendance_ || !attendance_->is_at(*own)) {
       attendance_ = attend(*own);
@@ -104,6 +121,7 @@ class ArchiveWatch::Rounds {
   }
 
   const std::filesystem::path archive_;
+  const bool named_;
   const Folder folder_;
   const Pedigree pedigree_;
   const std::uint64_t generation_ = generation_of(folder_.directory());
@@ -115,15 +133,23 @@ class ArchiveWatch::Rounds {
   bool looking_ STRAKE_GUARDED_BY(mutex_) = true;
 };
 
-ArchiveWatch::ArchiveWatch(const std::filesystem::path& archive, const Folder& folder,
-                           Pedigree pedigree, Alarm& alarm)
-    : rounds_(std::make_shared<Rounds>(std::filesystem::absolute(archive), folder,
-                                       std::move(pedigree), alarm)),
-      thread_(net::start_thread("strake-attend", [rounds = rounds_] { rounds->run(); })) {
+ArchiveWatch::ArchiveWatch(const std::optional<std::filesystem::path>& named, const Folder& folder,
+                           std::uint64_t history, Alarm& alarm,
+                           const std::optional<Accounts>& accounts) {
+  if (named) note_archive(folder, *named, history);
+  const std::filesystem::path archive =
+      named ? std::filesystem::absolute(*named) : read_link(folder.directory()).archive;
+  if (archive.empty()) return;
+  rounds_ = std::make_shared<Rounds>(
+      archive, named.has_value(), folder,
+      pedigree_of(folder.directory(), history, accounts ? accounts : accounts_if_any(folder)),
+      alarm);
+  thread_ = net::start_thread("strake-attend", [rounds = rounds_] { rounds->run(); });
   rounds_->await_rest();
 }
 
 ArchiveWatch::~ArchiveWatch() {
+  if (!rounds_) return;
   rounds_->end();
   if (!rounds_->await_rest()) thread_.detach();
 }

@@ -20,8 +20,10 @@ namespace strake::server {
 // delays its beginning and its end only for a moment.
 class ArchiveWatch {
  public:
-  ArchiveWatch(const std::filesystem::path& archive, const Folder& folder, Pedigree pedigree,
-               Alarm& alarm);
+  // With none `named`, it is the folder's archive, if any. It reads the `accounts` if need be.
+  ArchiveWatch(const std::optional<std::filesystem::path>& named, const Folder& folder,
+               std::uint64_t history, Alarm& alarm,
+               const std::optional<Accounts>& accounts = std::nullopt);
   ArchiveWatch(const ArchiveWatch&) = delete;
   ArchiveWatch& operator=(const ArchiveWatch&) = delete;
   ~ArchiveWatch();

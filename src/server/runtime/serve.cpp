@@ -5,14 +5,12 @@
 #include <spdlog/spdlog.h>
 #include <boost/asio/ip/host_name.hpp>
 
-#include "archive/link.hpp"
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "folder/member_file.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
-#include "runtime/archive_hooks.hpp"
 #include "runtime/archive_wait.hpp"
 #include "runtime/archive_watch.hpp"
 #include "runtime/archiver.hpp"
@@ -132,9 +130,8 @@ void mark_if_behind(const Folder& folder, const Alarm& alarm) {
   }
 }
 
-}  // namespace
-
-void serve(const ServeOptions& options) {
+// Says whether it did, as it may have to wait for its archive.
+bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
   const std::size_t file_limit = raise_file_limit();
   Folder folder(options.folder);
   Descriptor turn = folder.take_turn();
@@ -145,7 +142,8 @@ void serve(const ServeOptions& options) {
   }
   folder.require_current();
   if (MemberFile::is_in(folder.directory())) {
-    return serve_member(options, folder, std::move(turn), file_limit);
+    serve_member(options, folder, std::move(turn), file_limit);
+    return true;
   }
   PosixDisk real_disk(folder.directory());
   WatchedDisk disk(real_disk);
@@ -163,11 +161,6 @@ void serve(const ServeOptions& options) {
   Store store(disk, fitted(options.store), net::random_number());
   Accounts accounts = import_accounts(folder, store);
   folder.require_keys_of(accounts);
-  // Even a folder that knows of no archive may be a snapshot from before it had this one.
-  if (options.archive && !has_archive(folder.directory()) &&
-      !ArchiveState::is_in(folder.directory())) {
-    note_archive(folder, *options.archive, store.history());
-  }
   try {
     folder.add_checksum();
   } catch (const DiskError& error) {
@@ -178,17 +171,19 @@ void serve(const ServeOptions& options) {
     context.stop();
   };
   Alarm alarm(stop);
-  bool wanted = true;
-  alarm.guard([&] { wanted = await_archives_end(options, folder, store); });
-  if (!wanted) return store.close();
+  bool must_wait = false;
+  alarm.guard([&] { must_wait = !wait.is_over(folder, store); });
+  mark_if_behind(folder, alarm);
+  alarm.rethrow_if_sounded();
+  if (must_wait) {
+    store.close();
+    return false;
+  }
   {
     ServerHealth server_health(folder, disk);
-    std::optional<ArchiveWatch> watch;
+    const ArchiveWatch watch(options.archive, folder, store.history(), alarm, accounts);
     std::optional<ArchiverThread> archiver;
-    if (options.archive && !alarm.sounded()) {
-      note_archive(folder, *options.archive, store.history());
-      watch.emplace(*options.archive, folder,
-                    pedigree_of(folder.directory(), store.history(), accounts), alarm);
+    if (options.archive) {
       archiver.emplace(*options.archive, folder, store, server_health.archive(), alarm);
     }
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
@@ -224,6 +219,15 @@ void serve(const ServeOptions& options) {
   mark_if_behind(folder, alarm);
   alarm.rethrow_if_sounded();
   store.close();
+  return true;
+}
+
+}  // namespace
+
+void serve(const ServeOptions& options) {
+  ArchiveWait wait(options);
+  while (!try_to_serve(options, wait) && wait.sit_out()) {
+  }
 }
 
 }  // namespace strake::server

@@ -107,6 +107,14 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
       });
     }
   });
+  doubting([&] {
+    if (const auto later = missing_successor_of(Directory(archive), own.history())) {
+      histories_.push_back(fmt::format(
+          "the database went on as history {}, of which this archive has nothing. This restore "
+          "lacks its commits, and its changes to the accounts",
+          history_folder_name(*later)));
+    }
+  });
   // In order, since each may have replaced the keys that the one before it made.
   std::ranges::sort(spans, {}, [](const Span& span) { return span.newest.changed; });
   spans.insert(spans.begin(), {accounts_, newest_accounts(own, restored, doubts_).value()});

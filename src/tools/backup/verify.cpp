@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "archive/succession.hpp"
 #include "backup/dating.hpp"
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
@@ -38,6 +39,11 @@ std::string verify_archive(const fs::path& path, std::uint64_t history,
     throw Corrupt(fmt::format(
         "{} has no files. Use a whole copy, or remove that folder if it has been pruned",
         folder.string()));
+  }
+  if (const auto later = missing_successor_of(Directory(path), history)) {
+    throw Corrupt(
+        fmt::format("{} is missing, though the database went on as that history. Use a whole copy",
+                    (path / history_folder_name(*later)).string()));
   }
   if (!archive) return {};
   const auto [after, through] = archive->verify(progress);

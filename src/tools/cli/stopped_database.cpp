@@ -7,6 +7,7 @@
 #include "cli/streams.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "net/crypto.hpp"
+#include "runtime/archive_wait.hpp"
 
 namespace strake::cli {
 namespace {
@@ -50,6 +51,7 @@ AccountAnswer StoppedDatabase::carry_out(const AccountRequest& request) {
 StoppedDatabase::State StoppedDatabase::migrate() {
   if (!store_.accounts()) no_room_for_accounts().raise();
   folder_.require_keys_of(accounts_);
+  server::require_no_proof_in_archive(folder_, store_);
   folder_.add_checksum();
   return {store_.history(), store_.newest().commit(), store_.accounts().value().revision};
 }

@@ -7,6 +7,7 @@
 #include "folder/first_start.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
+#include "runtime/archive_hooks.hpp"
 #include "runtime/cluster/overview.hpp"
 
 namespace strake::server {
@@ -251,6 +252,8 @@ void MemberHost::take_archive_state(const cluster::Name& from, const ArchiveStat
 void MemberHost::share_archive_state() {
   background_jobs_.post([this] {
     try {
+      // Even if it was started without, so that whoever serves reports the lack.
+      if (!resources_.options.archive && !surely_has_archive(resources_.folder)) return;
       const auto state =
           ArchiveState::read(resources_.folder.directory(), file().membership.history);
       post([this, state](Time /*now*/) {
@@ -316,7 +319,7 @@ void MemberHost::look_round(Time now) {
   log_obstacle(status, now);
   if (now >= share_at_) {
     share_at_ = now + sharing_interval;
-    if (resources_.options.archive) share_archive_state();
+    share_archive_state();
     share_key_holders();
   }
   const MutexLock lock(mutex_);

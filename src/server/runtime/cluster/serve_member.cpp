@@ -2,9 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "archive/state.hpp"
 #include "net/threads.hpp"
-#include "runtime/archive_hooks.hpp"
 #include "runtime/archive_watch.hpp"
 #include "runtime/cluster/contact.hpp"
 #include "runtime/cluster/member_host.hpp"
@@ -32,15 +30,6 @@ void require_no_twin(const Folder& folder, const cluster::Address& self) {
                   self.name, self.for_clients, folder.path().string()));
 }
 
-// A member may have yet to copy the database, or to repair it.
-std::optional<Accounts> accounts_if_any(const Folder& folder) {
-  try {
-    return folder.accounts();
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
-
 }  // namespace
 
 void serve_member(const ServeOptions& options, const Folder& folder, Descriptor turn,
@@ -64,14 +53,8 @@ void serve_member(const ServeOptions& options, const Folder& folder, Descriptor 
     context.stop();
   };
   Alarm alarm(stop);
-  std::optional<ArchiveWatch> watch;
-  if (options.archive) {
-    note_archive(folder, *options.archive, file.membership.history);
-    watch.emplace(*options.archive, folder,
-                  pedigree_of(folder.directory(), file.membership.history, accounts_if_any(folder)),
-                  alarm);
-    alarm.rethrow_if_sounded();
-  }
+  const ArchiveWatch watch(options.archive, folder, file.membership.history, alarm);
+  alarm.rethrow_if_sounded();
   Workers workers(workers_within(file_limit), alarm);
   Routing routing({});
   const std::size_t capacity = connections_within(file_limit);
