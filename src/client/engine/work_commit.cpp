@@ -106,6 +106,7 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
     const WriteSet::Write* write = writes_.find(id);
     const bool stays_absent = !object && (write == nullptr || !write->kind);
     const auto admits = [&](const ClaimedObjects::Entry& one) {
+      client_mutex.assume_held();
       return claimed.admit(one, found, {id_, began, client_.link_->thread()});
     };
     if (stays_absent || admits(entry)) continue;
