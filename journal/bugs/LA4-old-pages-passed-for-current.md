@@ -30,3 +30,6 @@ Three tests changed with it. Two list the files of `state`. `UnnoticedRot.IsRepa
 
 An independent test of the fix, by a model, found ME4: after a copy in two passes each folder has two numbers, and `adopt --current` took one rotten
 page for age. It now accepts folders whose numbers all match (`StoreCopy.ME4*`).
+
+It also showed ME9, a volume that is old at the upgrade's first start. That stays open. Only reading every page could show it, which would
+make each upgrade's start as long as a `verify`, and would take rot for age (E23). The upgrade's steps ask for `verify` instead.

@@ -19,3 +19,6 @@ An offline `verify` after the stop was not chosen: it would mend nothing, and th
 
 **The same mistake in `force`,** which also says to empty the other folders. It now verifies its folder first, and takes a damaged
 one only with `--anyway`. The test is `Cluster.commands.a_damaged_folder_is_forced_only_on_request`.
+
+An independent test of the fix, by a model, found MF13: both copies of an idle primary's root could be rotten. A clean stop now rewrites
+any that is (`StoreDamage.MF13*`).

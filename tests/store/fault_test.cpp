@@ -331,6 +331,13 @@ TEST_F(StoreDamage, S4AnyMissingOrShortenedFileBesidesTheLogIsNamed) {
   }
 }
 
+TEST_F(StoreDamage, MF13ACleanStopMendsARootThatHasRotted) {
+  rig.store->close();  // So the root has nothing new to record.
+  std::ranges::fill(rig.disk.contents("state/root"), std::byte{1});
+  rig.store->close();
+  EXPECT_NO_THROW(rig.restart());
+}
+
 TEST_F(StoreDamage, OneCopyOfTheRootIsEnough) {
   for (const std::size_t copy : {0, 1, 0}) {
     rig.disk.contents("state/root")[copy * block_size + 30] ^= std::byte{1};

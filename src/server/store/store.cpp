@@ -144,6 +144,8 @@ void Store::close() {
   State& state = *state_;
   state.unless_failed([&] {
     state.checkpoints.record_log_end(state.log.durable(), state.tail.followed());
+    repair_root(*open_existing(state.disk, root_name),
+                state.checkpoints.root());  // It may have rotted.
     if (state.replica) return state.replica->log().mark_durable();
     state.end_mark.advance(state.log.forced());
     if (state.checkpoints.root().parts_marked) advance_marks(state.disk, state.log.forced());
