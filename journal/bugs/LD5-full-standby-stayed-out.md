@@ -13,6 +13,8 @@ A receiver also judged its room by the sender's live bytes, cleared its store, a
 
 A first form counted the standby's unfolded redo too. That is large just because it is full, so it gave up its store in the middle of the import.
 
-**Test.** `BestCopy.LD5*`.
+A second missed a store that only ever says "later", and a database that had become empty.
+
+**Tests.** `BestCopy.LD5*` and `Cluster.full_standby`.
 
 **Cost.** Until the sender's file has shrunk enough, each try, ten seconds after the last, has the sender read its store.

@@ -83,6 +83,11 @@ Trouble Follower::trouble() const {
                                                                     : trouble_;
 }
 
+// A store that is short of room may say `later` for good.
+bool Follower::is_stuck(Time now) const {
+  return now - 3 * parts_.settings.longest_stall >= waiting_since_ && taken_ < durable_.address;
+}
+
 void Follower::on_forced(Time now) {
   if (!inbox_.empty()) take_inbox(now);
   acknowledge();
@@ -104,6 +109,7 @@ void Follower::take_inbox(Time now) {
     if (result != Result::accepted) break;
     taken_ += inbox_.front().size();
     inbox_.pop_front();
+    waiting_since_ = never;
     if (acceptance.shared.address > shared_.address) shared_ = acceptance.shared;
   }
   if (log_.has_work()) parts_.host.wake_writer();
@@ -113,6 +119,7 @@ void Follower::take_inbox(Time now) {
   if (result == Result::accepted) trouble_ = Trouble::none;
   if (result == Result::disk_full) trouble_ = Trouble::disk_full;
   if (result == Result::diverged) trouble_ = Trouble::diverged;
+  if (!inbox_.empty()) waiting_since_ = std::min(waiting_since_, now);
   retry_at_ = inbox_.empty()
                   ? never
                   : now + (result == Result::later ? acceptance_retry : parts_.settings.heartbeat);

@@ -26,10 +26,8 @@ class Follower {
   [[nodiscard]] bool has_whole_log() const { return whole_ && forced() >= *whole_; }
   // Whether it lacks a record that is durable, and that the primary's log no longer has.
   [[nodiscard]] bool needs_copy() const { return needs_copy_; }
-  // Whether it lacks a record that is durable, and has no room for it.
-  [[nodiscard]] bool is_stuck() const {
-    return trouble_ == Trouble::disk_full && taken_ < durable_.address;
-  }
+  // Whether it lacks a record that is durable, and has long had no room for it.
+  [[nodiscard]] bool is_stuck(Time now) const;
   [[nodiscard]] Trouble trouble() const;
 
  private:
@@ -53,6 +51,7 @@ class Follower {
   // Of the bulk lane alone, since the log last came without a gap.
   std::uint64_t lost_links_ = 0;
   Time retry_at_ = never;
+  Time waiting_since_ = never;  // For its store to take the next group.
   std::vector<storage::Space::Demand> refused_;
   Time erases_refused_ = never;  // Since when, without a break.
 

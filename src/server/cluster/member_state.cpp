@@ -251,10 +251,10 @@ bool Member::State::needs_copy(Time now) const {
   if (!follower) return false;
   if (follower->needs_copy()) return true;
   const auto has_far_less = [&](const Report& it) {
-    return it.trusted && it.in_sync && it.data_bytes != 0 &&
+    return it.trusted && it.in_sync && has_open_store(it.role) &&
            it.data_bytes < watch.page_bytes() / 8 * 7;
   };
-  return follower->is_stuck() && !parts.in_sync(parts.name()) &&
+  return follower->is_stuck(now) && !parts.in_sync(parts.name()) &&
          !parts.others(now, has_far_less).empty();
 }
 

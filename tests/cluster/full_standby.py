@@ -1,0 +1,46 @@
+"""A standby whose disk is smaller than the others', and has been filled."""
+
+import contextlib
+import os
+
+from machines import Cluster
+
+import strake
+from harness import HANG_TIME, MIB, make_objects, require, small_disk, within, write
+
+
+def test_it_returns_once_an_import_is_dropped():
+    cluster = Cluster()
+    small = cluster.machines[2]
+    small.folder = small_disk("200m") / "db"
+    db = cluster.form().connect()
+    imported, batches = db.update(lambda tx: tx.create_file("import")), []
+
+    def import_more():
+        with contextlib.suppress(strake.StorageFull):  # Until the other two go on without it.
+            batches.append(
+                db.update(lambda tx: [tx.create(imported, os.urandom(2000)) for _ in range(2000)])
+            )
+        return len(batches) == 70
+
+    require(within(HANG_TIME, import_more), "the import to end")
+    require(small.name not in cluster.status()["in_sync"], "the standby to fill up")
+    db.update(lambda tx: tx.drop_file("import"))
+    cluster.await_whole()
+
+
+def test_it_returns_once_revisions_are_dropped():
+    cluster = Cluster()
+    small = cluster.machines[2]
+    small.folder = small_disk("200m") / "db"
+    db = cluster.form().connect()
+    [mesh] = make_objects(db)
+    while (count := len(db.revisions())) < 40:
+        with contextlib.suppress(strake.StorageFull):  # Until the other two go on without it.
+            write(db, mesh, os.urandom(8 * MIB))
+            db.create_revision(f"issue {count}")
+    require(small.name not in cluster.status()["in_sync"], "the standby to fill up")
+
+    for kept in db.revisions():
+        db.drop_revision(kept.revision)
+    cluster.await_whole()
