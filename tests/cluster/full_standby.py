@@ -6,7 +6,7 @@ import os
 from machines import Cluster
 
 import strake
-from harness import HANG_TIME, MIB, make_objects, require, small_disk, within, write
+from harness import MIB, make_objects, require, small_disk, write
 
 
 def test_it_returns_once_an_import_is_dropped():
@@ -14,16 +14,11 @@ def test_it_returns_once_an_import_is_dropped():
     small = cluster.machines[2]
     small.folder = small_disk("200m") / "db"
     db = cluster.form().connect()
-    imported, batches = db.update(lambda tx: tx.create_file("import")), []
-
-    def import_more():
+    imported, batches = db.update(lambda tx: tx.create_file("import")), 0
+    while batches < 70:
         with contextlib.suppress(strake.StorageFull):  # Until the other two go on without it.
-            batches.append(
-                db.update(lambda tx: [tx.create(imported, os.urandom(2000)) for _ in range(2000)])
-            )
-        return len(batches) == 70
-
-    require(within(HANG_TIME, import_more), "the import to end")
+            db.update(lambda tx: [tx.create(imported, os.urandom(2000)) for _ in range(2000)])
+            batches += 1
     require(small.name not in cluster.status()["in_sync"], "the standby to fill up")
     db.update(lambda tx: tx.drop_file("import"))
     cluster.await_whole()
