@@ -13,6 +13,11 @@ folder or, for a new history, any history's. Without it the archive is stuck wha
 [does not begin to serve](KA2-served-before-the-archive-was-read.md). To begin afresh an operator makes that folder, which no schedule does by
 accident, and which needs no restart. The unit is ordered after the usual mounts of the archive, and does not require them.
 
-**What remains.** At a path that the folder has never read or written, an empty mount point is the same as a new archive.
+**A second fix.** An independent test restored from a copy of the archive, and the usual place was not guarded (MF8). A backup now carries that place,
+and the restore keeps it in `archive-before`. The first fix also kept a restored server waiting if the earlier histories were pruned before its
+first start, which stopped an earlier tester's load. That file has the fingerprint of the folder that the restore read, and the same folder may be empty.
 
-**Tests.** `Archive.KA15*` and `EmptiedArchive.KA15*`. The unit's order was not run under systemd.
+**What remains.** A restore that is given no archive guards no place, which is a known issue. It has no fingerprint, so it would also keep waiting
+after every loss of the archive itself, which is the usual reason for such a restore.
+
+**Tests.** `Archive.KA15*`, `MF8*`, `IsNotMissedIf*` and `EmptiedArchive.KA15*`. The unit's order was not run under systemd.

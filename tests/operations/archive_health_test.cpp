@@ -698,6 +698,29 @@ TEST_F(Archive, KA15ANewHistoryTakesNoBareMountPointForIt) {
   }
 }
 
+TEST_F(Archive, MF8IsMissedAtItsUsualPlaceAfterARestoreFromElsewhere) {
+  server.stop();
+  fs::rename(archive, target);
+  fs::create_directory(archive);
+  fs::remove_all(server.folder());
+  ASSERT_THAT(run_strake({"restore", backup, server.folder(), "--archive", target}), succeeds());
+  server.start_unchecked();
+  back_up_again();
+  EXPECT_TRUE(reports("is its disk mounted?"));
+  EXPECT_TRUE(fs::is_empty(archive));
+}
+
+TEST_F(Archive, IsNotMissedIfItWasOnlyPrunedAfterARestore) {
+  const fs::path earlier = history_folder();
+  server.stop();
+  ASSERT_THAT(restore(), succeeds());
+  for (const fs::path& gone : {earlier, server.folder()}) fs::remove_all(gone);
+  fs::rename(target, server.folder());
+  server.start();
+  back_up_again();
+  EXPECT_TRUE(healthy());
+}
+
 TEST_F(Archive, LA9ARunWithoutItIsAProblemUntilItsLinkIsRemoved) {
   server.set_flags({});
   server.restart();

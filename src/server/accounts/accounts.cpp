@@ -148,15 +148,17 @@ Credentials import_credentials(Accounts accounts) {
   return {keys, with_keys(std::move(accounts), keys)};
 }
 
-protocol::Credentials export_credentials(const Accounts& accounts, std::uint64_t generation) {
+protocol::Credentials export_credentials(const Accounts& accounts, Exporter exporter) {
   Json keys = {{"tls", accounts.server.tls}};
-  if (generation != 0) keys["generation"] = generation;
+  if (exporter.generation != 0) keys["generation"] = exporter.generation;
+  if (exporter.archive_place != 0) keys["archive"] = exporter.archive_place;
   return {with_version(std::move(keys)), to_text(accounts)};
 }
 
-std::uint64_t generation_in(const protocol::Credentials& exported) {
+Exporter exporter_of(const protocol::Credentials& exported) {
   return parse_with(exported.keys, [](const Json& fields) {
-    return fields.value("generation", std::uint64_t{0});
+    constexpr std::uint64_t unknown = 0;
+    return Exporter{fields.value("generation", unknown), fields.value("archive", unknown)};
   });
 }
 

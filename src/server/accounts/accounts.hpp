@@ -47,12 +47,16 @@ inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "rea
 // For a new database at which the same URLs work.
 [[nodiscard]] Credentials import_credentials(Accounts accounts);
 
+// What a restore needs to know of the folder that was backed up. Zero is unknown.
+struct Exporter {
+  std::uint64_t generation = 0;
+  std::uint64_t archive_place = 0;
+};
 // For a backup: the server's identity, and enough to check a secret but not to make one, nor to
 // sign anything.
 [[nodiscard]] protocol::Credentials export_credentials(const Accounts& accounts,
-                                                       std::uint64_t generation = 0);
-// That of the folder which exported them, or zero if it is unknown.
-[[nodiscard]] std::uint64_t generation_in(const protocol::Credentials& exported);
+                                                       Exporter exporter = {});
+[[nodiscard]] Exporter exporter_of(const protocol::Credentials& exported);
 // Reads those of any release. This and the rest throw Malformed, and never repeat the text.
 [[nodiscard]] Accounts parse_credentials(const protocol::Credentials& exported);
 // Whether release 0.2 or 0.1 exported them.

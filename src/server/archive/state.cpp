@@ -1,9 +1,12 @@
 #include "archive/state.hpp"
 
+#include <sstream>
+
 #include <fmt/core.h>
 #include <strake/text.hpp>
 
 #include "files/slot_file.hpp"
+#include "store/fingerprint.hpp"
 
 namespace strake {
 namespace {
@@ -56,6 +59,27 @@ std::uint64_t ArchiveState::place_of(const std::filesystem::path& archive) {
   return storage::checksum(bytes_of(path), 0);
 }
 
+ArchiveBefore ArchiveBefore::read(const Directory& database) {
+  ArchiveBefore before;
+  try {
+    std::istringstream text(read_needed_file(database, file_name));
+    text >> before.place >> before.fingerprint;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): only a restore writes it.
+  }
+  return before;
+}
+
+void ArchiveBefore::write(const Directory& database) const {
+  replace_file(database, file_name, fmt::format("{} {}\n", place, fingerprint));
+}
+
+bool is_known_place(const Directory& database, const ArchiveState& state,
+                    const std::filesystem::path& archive) {
+  const std::uint64_t place = ArchiveState::place_of(archive);
+  return state.place == place ||
+         (state.place && !state.newest_file && ArchiveBefore::read(database).place == place);
+}
+
 Pedigree pedigree_of(const Directory& database, std::uint64_t history,
                      const std::optional<Accounts>& accounts) {
   Pedigree pedigree = Pedigree::of(history, accounts);
@@ -65,10 +89,16 @@ Pedigree pedigree_of(const Directory& database, std::uint64_t history,
   return pedigree;
 }
 
-void require_mounted(const std::filesystem::path& archive, std::uint64_t history, bool of_its_own) {
+void require_mounted(const Directory& database, const std::filesystem::path& archive,
+                     std::uint64_t history, bool of_its_own) {
   const auto found = Directory::find(archive);
   const auto histories = found ? archived_histories(*found) : std::vector<std::uint64_t>();
   if (of_its_own ? std::ranges::count(histories, history) > 0 : !histories.empty()) return;
+  // The earlier histories may have been pruned since the restore.
+  if (!of_its_own && found &&
+      fingerprint(found->descriptor(), archive) == ArchiveBefore::read(database).fingerprint) {
+    return;
+  }
   throw Error(fmt::format(
       "{} no longer has its files: is its disk mounted? Put them back or, to begin it afresh, make "
       "the folder {} as the server's user and take a new backup",

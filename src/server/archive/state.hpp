@@ -45,12 +45,27 @@ struct ArchiveState {
   [[nodiscard]] static std::uint64_t place_of(const std::filesystem::path& archive);
 };
 
+// What a restore knew of the archive before it. Zero is unknown.
+struct ArchiveBefore {
+  static constexpr const char* file_name = "archive-before";
+
+  std::uint64_t place = 0;        // Where the backup's server had it.
+  std::uint64_t fingerprint = 0;  // Of the folder that the restore read, which may be a copy.
+
+  [[nodiscard]] static ArchiveBefore read(const Directory& database);
+  void write(const Directory& database) const;
+};
+
+// Whether that path has had files of the database.
+[[nodiscard]] bool is_known_place(const Directory& database, const ArchiveState& state,
+                                  const std::filesystem::path& archive);
 // Its ancestors include the history that the database last archived.
 [[nodiscard]] Pedigree pedigree_of(const Directory& database, std::uint64_t history,
                                    const std::optional<Accounts>& accounts);
 // For an archive that has had files, `of_its_own` or of an earlier history. Throws Error if their
 // folder is not there.
-void require_mounted(const std::filesystem::path& archive, std::uint64_t history, bool of_its_own);
+void require_mounted(const Directory& database, const std::filesystem::path& archive,
+                     std::uint64_t history, bool of_its_own);
 // Releases before 0.3 did not record whether there was a backup. Says whether they began the
 // history's `folder`, and neither it nor `needed_from` shows one.
 [[nodiscard]] bool shows_no_backup(const Directory& folder, std::uint64_t history,

@@ -99,7 +99,7 @@ class ArchiveInquiry {
 
   // Whether it is known to have files.
   [[nodiscard]] bool is_known(const fs::path& archive) const {
-    return state_.place == ArchiveState::place_of(archive) ||
+    return is_known_place(folder_.directory(), state_, archive) ||
            (link_.reached && is_same(archive, link_.archive));
   }
 
@@ -107,7 +107,8 @@ class ArchiveInquiry {
   bool judge_by(const fs::path& path, bool needed) const {  // NOLINT(modernize-use-nodiscard)
     std::optional<Directory> own;
     try {
-      if (needed) require_mounted(path, state_.history, state_.newest_file || link_.reached);
+      const bool of_its_own = state_.newest_file || link_.reached;
+      if (needed) require_mounted(folder_.directory(), path, state_.history, of_its_own);
       const Directory archive(path);
       own = archive.find_child(history_folder_name(state_.history));
       require_no_unrecorded_successor(archive, pedigree_, epochs_, state_.later_history);

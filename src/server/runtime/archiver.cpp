@@ -207,8 +207,8 @@ void Archiver::make_up_for_earlier_releases(const Directory& folder) {
 // A backup may be a scheduled one, so it does not show that the disk is mounted. The folder does.
 void Archiver::require_its_files(const std::optional<Directory>& folder) {
   found_empty_ = false;
-  if (state_->place != ArchiveState::place_of(setup_.archive)) return;
-  require_mounted(setup_.archive, source_.history, state_->has_had_files());
+  if (!is_known_place(setup_.database, *state_, setup_.archive)) return;
+  require_mounted(setup_.database, setup_.archive, source_.history, state_->has_had_files());
   found_empty_ = state_->has_had_files() && (!folder || archived_files(*folder).empty());
   if (!found_empty_) return;
   throw Error(fmt::format(

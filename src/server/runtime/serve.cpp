@@ -180,8 +180,8 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
     return false;
   }
   {
-    ServerHealth server_health(folder, disk);
     const ArchiveWatch watch(options.archive, folder, store.history(), alarm, accounts);
+    ServerHealth server_health(folder, disk);
     std::optional<ArchiverThread> archiver;
     if (options.archive) {
       archiver.emplace(*options.archive, folder, store, server_health.archive(), alarm);

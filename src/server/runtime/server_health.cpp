@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/link.hpp"
+#include "archive/state.hpp"
+#include "folder/generation.hpp"
+
 namespace strake::server {
 namespace {
 
@@ -10,6 +14,11 @@ constexpr std::chrono::seconds stalled{10};
 constexpr std::chrono::seconds failed_read_counts{10};
 
 }  // namespace
+
+Exporter ServerHealth::as_exporter(const Folder& folder) {
+  const std::filesystem::path archive = read_link(folder.directory()).archive;
+  return {generation_of(folder.directory()), archive.empty() ? 0 : ArchiveState::place_of(archive)};
+}
 
 void ServerHealth::on_monitor(std::string address) {
   const MutexLock lock(mutex_);
@@ -88,7 +97,7 @@ core::HostReport ServerHealth::what_was_told() {
 }
 
 protocol::Credentials ServerHealth::credentials(const std::optional<Accounts>& accounts) {
-  return export_credentials(accounts ? *accounts : folder_.accounts(), generation_);
+  return export_credentials(accounts ? *accounts : folder_.accounts(), exporter_);
 }
 
 }  // namespace strake::server

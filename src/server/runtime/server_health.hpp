@@ -5,7 +5,6 @@
 #include "base/mutex.hpp"
 #include "core/host_services.hpp"
 #include "folder/folder.hpp"
-#include "folder/generation.hpp"
 #include "runtime/archive_gate.hpp"
 #include "runtime/thread_times.hpp"
 #include "runtime/watched_disk.hpp"
@@ -50,12 +49,13 @@ class ServerHealth final : public core::HostServices {
 
  private:
   enum class Topic : std::uint8_t { damage, reading, keys, link };
+  [[nodiscard]] static Exporter as_exporter(const Folder& folder);
   void set_problem(Topic topic, const std::optional<std::string>& problem);
   void complain(Topic topic, std::string problem) STRAKE_REQUIRES(mutex_);
   void forget_failed_reads() STRAKE_REQUIRES(mutex_);
 
   const Folder& folder_;
-  const std::uint64_t generation_ = generation_of(folder_.directory());
+  const Exporter exporter_ = as_exporter(folder_);
   WatchedDisk& disk_;
   const Addition addition_;
   ArchiveGate archive_;

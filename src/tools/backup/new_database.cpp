@@ -8,6 +8,7 @@
 #include "folder/generation.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
+#include "store/fingerprint.hpp"
 #include "store/id_draw.hpp"
 
 namespace strake::backup {
@@ -102,7 +103,7 @@ void NewDatabase::stop() {
   threads_.clear();
 }
 
-void NewDatabase::expect_archive(const std::filesystem::path& archive) {
+void NewDatabase::expect_archive(const std::filesystem::path& archive, std::uint64_t usual_place) {
   const std::string link = link_path(folder_.directory()).filename();
   folder_.expect(
       {link, draft_of(link), ArchiveState::file_name, draft_of(ArchiveState::file_name)});
@@ -110,6 +111,9 @@ void NewDatabase::expect_archive(const std::filesystem::path& archive) {
   ArchiveState state = ArchiveState::blank(store_.history());
   state.place = ArchiveState::place_of(archive);
   state.write(folder_.directory());
+  folder_.expect({ArchiveBefore::file_name, draft_of(ArchiveBefore::file_name)});
+  ArchiveBefore{usual_place, fingerprint(Directory(archive).descriptor(), archive)}.write(
+      folder_.directory());
 }
 
 void NewDatabase::finish(const Credentials& credentials, const Predecessors& predecessors) {

@@ -40,8 +40,8 @@ class NewDatabase final : private LogDriver::Host {
   void take_back() { last_commit_ = flush().state.commit(); }
 
   // Commands that change accounts then warn, until a server has reached an archive. No server takes
-  // an empty folder at that path for a new one.
-  void expect_archive(const std::filesystem::path& archive);
+  // an empty folder at that path, or at the `usual_place`, for a new one.
+  void expect_archive(const std::filesystem::path& archive, std::uint64_t usual_place);
   void finish(const Credentials& credentials, const Predecessors& predecessors = {});
 
  private:

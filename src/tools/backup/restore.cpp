@@ -96,7 +96,7 @@ class Restorer {
     predecessors_ = later.predecessors();
     reached_.warnings = later.warnings();
     note_unconfirmed(own);
-    database_.expect_archive(archive);
+    database_.expect_archive(archive, exporter_.archive_place);
   }
 
   Restored finish() {
@@ -109,8 +109,7 @@ class Restorer {
     reached_.has_administrator = std::ranges::any_of(accounts.by_name, [](const auto& entry) {
       return entry.second.role == Role::administrator;
     });
-    predecessors_.generation =
-        std::max(predecessors_.generation, generation_in(backup_.inventory.credentials.value()));
+    predecessors_.generation = std::max(predecessors_.generation, exporter_.generation);
     database_.finish(import_credentials(std::move(accounts)), predecessors_);
     return reached_;
   }
@@ -171,6 +170,7 @@ class Restorer {
 
   std::optional<CommitNumber> until_;
   const Manifest& backup_;
+  const Exporter exporter_ = exporter_of(backup_.inventory.credentials.value());
   Restored reached_;
   AccountReplay replay_;
   std::vector<std::string> doubts_;   // Why that may lack changes.
