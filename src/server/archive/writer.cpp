@@ -115,14 +115,7 @@ bool ArchiveWriter::resume(CommitNumber after) {
     return false;
   }
 
-  // After a failed force the kernel still gives the bytes back, and no later force writes them. A
-  // file that the end has not reached is in doubt only until it has a commit: see note_resumed().
-  if (after == end_.file_after && end_.file_size > 0) {
-    const std::uint64_t forced = end_.forced.value_or(RecordPoint{end_.file_size}).offset;
-    copy_range(file, forced, whole.offset, file, forced);
-  } else if (after >= end_.file_after && through.number == start) {
-    copy_range(file, 0, whole.offset, file, 0);
-  }
+  rewrite_unforced(file, after, whole.offset, /*has_commit=*/through.number != start);
   file_.emplace(folder_, archive_file_name(after), archive_kind, whole);
   if (headed) {
     force_file();
@@ -137,6 +130,18 @@ bool ArchiveWriter::resume(CommitNumber after) {
   accounts_ = accounts;
   resumed_unnoted_ = headed && after >= end_.file_after;
   return true;
+}
+
+// After a failed force the kernel still gives the bytes back, and no later force writes them. A
+// file that the end has not reached is in doubt only until it has a commit: see note_resumed().
+void ArchiveWriter::rewrite_unforced(const PrivateFile& file, CommitNumber after,
+                                     std::uint64_t size, bool has_commit) const {
+  if (after == end_.file_after && end_.file_size > 0) {
+    const std::uint64_t forced = end_.forced.value_or(RecordPoint{end_.file_size}).offset;
+    copy_range(file, forced, size, file, forced);
+  } else if (after >= end_.file_after && !has_commit) {
+    copy_range(file, 0, size, file, 0);
+  }
 }
 
 // A file that can be read but never written gives way to a copy.

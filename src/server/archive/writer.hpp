@@ -69,6 +69,8 @@ class ArchiveWriter {
 
  private:
   [[nodiscard]] bool resume(CommitNumber after);
+  void rewrite_unforced(const PrivateFile& file, CommitNumber after, std::uint64_t size,
+                        bool has_commit) const;
   [[nodiscard]] bool resume_or_its_copy(CommitNumber after);
   [[nodiscard]] SpareFrames mend_from_tail(CommitNumber after) const;
   [[nodiscard]] std::uint64_t end_of_own_commits(const SpareFrames& tail) const;

@@ -77,27 +77,7 @@ void Archiver::keep_copying() {
 bool Archiver::try_to_catch_up(bool last) {
   try {
     if (!writer_) open();  // This reads the newest file, and so finds any damage there.
-    for (bool more = true; more;) {
-      const Time began = gate_.now();
-      const bool stale = unwritten_.has_value();
-      if (!stale) unwritten_ = read_log();
-      write(*unwritten_);
-      more = stale || unwritten_->more;
-      unwritten_.reset();
-      if (!writer_->current_file()) {
-        if (more) continue;
-        throw ForeignArchive(writer_->folder(), writer_->through().value());
-      }
-      if (setup_.tail_bytes > 0 && !more) writer_->use_tail(setup_.tail_bytes);
-      if (!more) writer_->note_caught_up();
-      const bool surveying = began >= survey_due_;
-      if (surveying) survey();
-      gate_.on_archived(*writer_->through(), writer_->revision(),
-                        !more && gate_.now() - began < quick_write);
-      writer_->tidy(/*all=*/surveying, setup_.slow_work);
-      // A backup is noted between passes, and under load the log may never end.
-      if (gate_.backup() && !surveying && !last) break;
-    }
+    catch_up(last);
     if (last) writer_->close();
     if (last && fence_) fence_->leave();
     return true;
@@ -109,6 +89,30 @@ bool Archiver::try_to_catch_up(bool last) {
     writer_.reset();
     gate_.on_failure(error.what());
     return false;
+  }
+}
+
+void Archiver::catch_up(bool last) {
+  for (bool more = true; more;) {
+    const Time began = gate_.now();
+    const bool stale = unwritten_.has_value();
+    if (!stale) unwritten_ = read_log();
+    write(*unwritten_);
+    more = stale || unwritten_->more;
+    unwritten_.reset();
+    if (!writer_->current_file()) {
+      if (more) continue;
+      throw ForeignArchive(writer_->folder(), writer_->through().value());
+    }
+    if (setup_.tail_bytes > 0 && !more) writer_->use_tail(setup_.tail_bytes);
+    if (!more) writer_->note_caught_up();
+    const bool surveying = began >= survey_due_;
+    if (surveying) survey();
+    gate_.on_archived(*writer_->through(), writer_->revision(),
+                      !more && gate_.now() - began < quick_write);
+    writer_->tidy(/*all=*/surveying, setup_.slow_work);
+    // A backup is noted between passes, and under load the log may never end.
+    if (gate_.backup() && !surveying && !last) break;
   }
 }
 

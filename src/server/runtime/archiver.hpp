@@ -41,6 +41,7 @@ class Archiver {
  private:
   void keep_copying();
   [[nodiscard]] bool try_to_catch_up(bool last);
+  void catch_up(bool last);
   void halt(const ForeignArchive& proof);
   void note_backup(CommitNumber commit);
   void load_state();
