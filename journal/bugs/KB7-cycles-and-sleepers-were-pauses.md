@@ -1,6 +1,6 @@
 # The unbroken cycles and sleeping readers were pauses
 
-**Found by** [a temporary check](awaited-reader-slept-on.md), which left it open whether they were bugs. They were not.
+**Found by** [a temporary check](awaited-reader-slept-on.md), which left it open whether they were bugs. Those that seeds show are not, but a large crowd [had a real one](KB7-a-deadlock-through-a-relay-went-unseen.md).
 
 **What was done.** Every seed now runs two checkers after each event in the core. `LockChecker` learns from the messages alone what each update relies on, and requires that to be locked and not overwritten.
 `WaitChecker` requires each waiter to have a waker, and each cycle a member that is about to look for it.

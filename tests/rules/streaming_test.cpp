@@ -28,6 +28,10 @@ class Streaming : public TrafficStage {
 };
 
 TEST_F(Streaming, G3AScanHasNoCliffAtAnySize) {
+  // The count of round trips depends on the order of replies, so none may overtake another.
+  server.options.thread_latency = 1us;
+  restart_server();
+  cold.exchange();
   const auto cost_at = [&](std::size_t count, std::size_t size) {
     const FileId of = new_file();
     fill(of, count, size);

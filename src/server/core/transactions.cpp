@@ -290,8 +290,9 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
     if (!was_waiting) {
       transaction.waiting_since = now;
       transaction.awaited = granule;
-      transaction.search_for_deadlock = true;
     }
+    // A reader that is woken in vain may now wait for a relay that began after it came.
+    transaction.search_for_deadlock |= !was_waiting || !lock.read.empty();
     return false;
   };
   return (transaction.awaits(wanted.granule) ||

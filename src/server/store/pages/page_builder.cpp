@@ -12,8 +12,7 @@ namespace {
 [[noreturn]] void report_expiry() {
   throw SnapshotExpired(
       "the server gave this snapshot up to keep old versions within their limit, or its revision "
-      "was "
-      "dropped. Run the view again, or split it into shorter ones");
+      "was dropped. Run the view again, or split it into shorter ones");
 }
 
 // Only the store has a use for the means of mending a page, which may be large.
