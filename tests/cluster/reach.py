@@ -126,6 +126,25 @@ def test_a_names_second_address_is_tried_if_the_first_is_silent():
     assert cluster.get("part") == "saved"
 
 
+def test_a_names_first_address_is_preferred_to_a_nearer_stranger():
+    hosts = "192.0.2.1 db1\n192.0.2.100 db1\n"
+    prefer_first = "precedence ::ffff:192.0.2.1/128 100\nprecedence ::/0 10\n"
+    cluster = named_cluster(hosts=hosts, host_conf="multi on\n", gai_conf=prefer_first)
+    first = cluster.begin()
+    with socket.create_server(("192.0.2.100", PORT + 1)) as stranger:
+        stranger.setblocking(False)
+
+        def is_left_alone():
+            asked = harness.cli("cluster", "status", first.folder, "--timeout", 2)
+            calls = 0
+            with contextlib.suppress(BlockingIOError):
+                while stranger.accept():
+                    calls += 1
+            return asked.returncode == 0 and calls == 0
+
+        assert within(HANG_TIME, is_left_alone)
+
+
 def test_names_may_have_only_ipv6_addresses():
     cluster = named_cluster(hosts="".join(f"2001:db8::{number} db{number}\n" for number in "123"))
     harness.prepare_machine("ip", "addr", "add", "2001:db8::100/64", "dev", "br0", "nodad")
@@ -147,6 +166,19 @@ def test_etcds_folders_are_made_again_if_they_are_removed():
     cluster.await_whole()
     cluster.primary().kill()
     assert cluster.get("part") == "saved"
+
+
+def test_so_is_the_folder_that_held_them():
+    cluster = Cluster()
+    parent = Path(os.environ["RUNTIME_DIRECTORY"], "user")
+    parent.mkdir()
+    os.environ["RUNTIME_DIRECTORY"] = str(parent)
+    cluster.form().put("part", "saved")
+    parent.rename(gone := parent.with_name("gone"))
+    shutil.rmtree(gone)
+    links = [machine.folder / "etcd" for machine in cluster.machines]
+    assert within(HANG_TIME, lambda: all(link.exists() for link in links))
+    cluster.await_whole()
 
 
 def test_etcds_log_is_kept_short():

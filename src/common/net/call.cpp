@@ -9,38 +9,47 @@ namespace strake::net {
 
 std::shared_ptr<Call> Call::start(asio::io_context& context, Address address, Outcome outcome) {
   auto call = std::make_shared<Call>(context, std::move(address), std::move(outcome));
-  call->connect_after({});
+  call->after({}, &Call::look_up);
   return call;
 }
 
-void Call::connect_after(Duration pause) {
+void Call::after(Duration pause, void (Call::*step)()) {
   timer_.expires_after(pause);
-  timer_.async_wait([weak = weak_from_this()](boost::system::error_code /*error*/) {
-    if (const auto call = weak.lock()) call->connect();
+  timer_.async_wait([weak = weak_from_this(), step](boost::system::error_code moved) {
+    if (const auto call = weak.lock(); call && !moved) std::invoke(step, *call);
   });
 }
 
-void Call::connect() {
+void Call::look_up() {
   std::optional<Endpoints> endpoints;
   try {
     endpoints = last_endpoints_of(address_);
   } catch (const boost::system::system_error& error) {
     return outcome_(error.code(), Socket(context_));
   }
-  if (!endpoints) return connect_after(std::chrono::milliseconds(2));
-  for (const auto& endpoint : *endpoints) {
-    const auto socket = trying_.emplace(trying_.end(), context_);
-    socket->async_connect(endpoint, [weak = weak_from_this(), socket](auto error) {
-      if (const auto call = weak.lock(); call && call->outcome_) call->finish(socket, error);
-    });
-  }
+  if (!endpoints) return after(std::chrono::milliseconds(2), &Call::look_up);
+  untried_.assign(endpoints->begin(), endpoints->end());
+  try_next();
+}
+
+void Call::try_next() {
+  if (untried_.empty()) return;
+  const auto socket = trying_.emplace(trying_.end(), context_);
+  socket->async_connect(untried_.front(), [weak = weak_from_this(), socket](auto error) {
+    if (const auto call = weak.lock(); call && call->outcome_) call->finish(socket, error);
+  });
+  untried_.pop_front();
+  after(std::chrono::milliseconds(200), &Call::try_next);
 }
 
 void Call::finish(std::list<Socket>::iterator socket, boost::system::error_code error) {
   Socket taken = std::move(*socket);
   trying_.erase(socket);
+  if (error) try_next();
   if (error && !trying_.empty()) return;
   trying_.clear();
+  untried_.clear();
+  timer_.cancel();
   std::exchange(outcome_, nullptr)(error, std::move(taken));
 }
 

@@ -13,8 +13,8 @@
 
 namespace strake::net {
 
-// Makes one TCP connection to a host, by whichever of its addresses answers first. It ends with
-// its last owner. For the one thread that runs its context.
+// Makes one TCP connection to a host, each of whose addresses has a head start on the next. It ends
+// with its last owner. For the one thread that runs its context.
 class Call : public std::enable_shared_from_this<Call> {
  public:
   // Called once, and not before start() returns.
@@ -26,14 +26,16 @@ class Call : public std::enable_shared_from_this<Call> {
       : context_(context), address_(std::move(address)), outcome_(std::move(outcome)) {}
 
  private:
-  void connect_after(Duration pause);
-  void connect();
+  void after(Duration pause, void (Call::*step)());
+  void look_up();
+  void try_next();
   void finish(std::list<Socket>::iterator socket, boost::system::error_code error);
 
   asio::io_context& context_;
   const Address address_;
   Outcome outcome_;
   asio::steady_timer timer_{context_};
+  std::list<asio::ip::tcp::endpoint> untried_;
   std::list<Socket> trying_;
 };
 

@@ -67,7 +67,8 @@ ArchiveFence::ArchiveFence(Term term)
 Directory ArchiveFence::claim(const Directory& folder, bool for_backup) {
   must_evict_ |= !folder_ && folder.contains(own_);
   folder_ = folder;
-  std::ignore = folder.make_child(own_);
+  const Directory own = folder.make_child(own_);
+  for (const std::string& name : own.list()) own.remove(name);  // From a rename that failed.
   Directory claimed = folder.through(own_);
   for (const std::string& name : folder.list()) {
     if (name.ends_with(draft_of(".log"))) claimed.remove(name);  // From an eviction that failed.

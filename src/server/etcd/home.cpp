@@ -46,6 +46,7 @@ void remove_abandoned_homes(const fs::path& parent) {
 
 fs::path make_home() {
   const fs::path parent = runtime_directory();
+  fs::create_directories(parent);
   remove_abandoned_homes(parent);
   std::string path = parent / (std::string(home_prefix) + "XXXXXX");
   if (mkdtemp(path.data()) == nullptr) throw_disk_error("make a folder in", parent);

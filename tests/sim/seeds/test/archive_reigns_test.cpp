@@ -126,6 +126,17 @@ TEST(ArchiveReigns, OnlyTheFilesOfOneThatHasLeftAreNotCopied) {
   }
 }
 
+TEST(ArchiveReigns, WhatAFailedRenameLeftKeepsNoFileFromBeingMade) {
+  const SharedArchive archive(1);
+  ArchiveFence fence({1, 1});
+  std::ignore = fence.claim(archive.folder);
+  constexpr int making = O_WRONLY | O_CREAT | O_EXCL;
+  const std::string name = archive_file_name(0);
+  std::ignore = archive.folder.open(archive.folder.list().at(0) + '/' + name, making);
+  std::ignore = fence.claim(archive.folder).open(name, making);
+  EXPECT_TRUE(archive.folder.contains(name));
+}
+
 TEST(ArchiveReigns, AnEarlierOneCannotTakeTheArchiveBack) {
   const SharedArchive archive(1);
   Reigning later(archive.folder, {{100}, {101}});
