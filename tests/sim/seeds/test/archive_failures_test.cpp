@@ -47,7 +47,10 @@ void fail_each_pair(const std::function<void(FailingArchive&)>& work) {
     FailingArchive archive(first * 100 + second);
     archive.retry([&] { archive.writer->append(test::excerpt_after(0, 10)); });
     int steps = 0;
-    archive.frail.before = [&](const auto&) { return ++steps == first || steps == second; };
+    archive.frail.before = [&](const auto&) {
+      ++steps;
+      return steps == first || steps == second;
+    };
     EXPECT_NO_THROW(work(archive));
     if (steps < first) return;
     if (steps < second) second = ++first;
