@@ -133,3 +133,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 93 [Checking the release of 0.3.0](93-checking-the-release.md)
 - 95 [The cluster, checked before the release](95-the-cluster-checked-before-the-release.md)
 - 97 [Showing the open bugs](97-showing-the-open-bugs.md)
+- 98 [Independent tests of 0.3.0, and of its first fixes](98-testing-the-fixes.md)
