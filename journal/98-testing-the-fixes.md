@@ -53,3 +53,17 @@ Two families have had three rounds of bugs, and need a simpler design before ano
 - A receiver that stalls in a copy's last round keeps its source's checkpoints paused.
 - `renew_pair` is skipped in silence when its rename has no room.
 - Comparing two equal objects of 4 GiB reads both in one request.
+
+## What the fixes cost
+
+34b6c220 and 2aefde94 ran in turn, at peak with no archive, with the server on 8 of 32 cores of a virtual machine:
+`bench/scripts/yardstick --warmup 10 --seconds 10 --seed N yard tangle`, for N from 7101 to 7103. No answer was wrong.
+
+| | Before | After |
+|---|---|---|
+| `yard`, edit p50 in ms | 2.62, 2.16, 2.06 | 7.08, 2.16, 2.42 |
+| `yard`, edit p99 in ms | 44.0, 4.33, 4.33 | 27.3, 4.59, 5.37 |
+| `yard`, server CPU in µs a transaction | 94.2, 84.2, 82.6 | 106, 84.6, 86.9 |
+| `tangle`, % done | 70.8, 79.6, 79.5 | 71.5, 85.1, 85.6 |
+
+The host withheld CPUs in the first round, in which neither carried `yard`. Neither carries `tangle`. No fix was timed alone.
