@@ -59,3 +59,14 @@ def test_so_does_that_of_a_dropped_file():
     yard = Yard()
     yard.db.update(lambda tx: tx.drop_file("parts"))
     expect_a_revert_to_stand(yard)
+
+
+def test_a_revert_to_a_later_revision_leaves_it_alone():
+    yard = Yard()
+    yard.db.update(lambda tx: tx.create_at(yard.frame, b"drawn again"))
+    yard.db.create_revision("B")
+    with yard.db.claim(yard.frame):
+        succeed(yard.server.cli("revert", "parts", "--to", "B"))
+    yard.errors.end()
+    succeed(yard.server.cli("lost", "--put-back"))
+    assert [read(yard.db, one) for one in (yard.frame, yard.keel)] == [b"drawn again", b"the keel"]

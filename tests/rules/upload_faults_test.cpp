@@ -181,5 +181,24 @@ TEST_F(UploadFault, ASmallOneIsGoodForOneCommitToo) {
   }
 }
 
+TEST_F(UploadFault, MG4EvenIfTheProgramNeverLearnsOfThatCommit) {
+  for (const Direction lost : {to_client, to_server}) {
+    Upload upload = a.db.upload();
+    upload.append(bytes_of("mesh"));
+    Transaction first = a.db.begin();
+    first.write(p, upload);
+    a.hold(lost);
+    auto commit = a.start_commit(first);
+    pass(2 * lease);
+    a.reset(to_client);
+    a.rejoin();
+    EXPECT_THROW(commit.get(), OutcomeUnknown);
+    const auto again = [&] { a.db.update([&](Transaction& tx) { tx.write(q, upload); }); };
+    if (lost == to_server) again();
+    EXPECT_THROW(again(), NotFound);
+    EXPECT_EQ(truth(q), lost == to_server ? "mesh" : "0");
+  }
+}
+
 }  // namespace
 }  // namespace strake::sim

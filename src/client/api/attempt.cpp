@@ -117,7 +117,8 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
     if (!state.published.empty()) unlist_published(state);
     tasks = state.editor.tasks();
     number = state.work.commit(began);
-  } catch (const OutcomeUnknown&) {
+  } catch (const OutcomeUnknown& doubt) {
+    for (const auto& upload : small_uploads_) upload->note_doubt(doubt.id());
     may_have_committed_ = true;
     end();
     throw;
@@ -127,13 +128,13 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
   }
   may_have_committed_ = true;
   end();
-  spend_uploads();
+  tell_uploads(Outcome::committed);
   tree::delegate(client, std::move(tasks));
   return number;
 }
 
-void Attempt::spend_uploads() noexcept {
-  for (const auto& upload : std::exchange(small_uploads_, {})) upload->note_spent();
+void Attempt::tell_uploads(Outcome outcome) noexcept {
+  for (const auto& upload : std::exchange(small_uploads_, {})) upload->note_outcome(outcome);
 }
 
 void Attempt::end() noexcept {

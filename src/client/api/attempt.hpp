@@ -102,8 +102,8 @@ class Attempt {
   [[nodiscard]] std::optional<ObjectId> lost_write() const { return lost_write_; }
   // After the end, and only once: what a rerun should reserve.
   [[nodiscard]] client::Reservation take_reservation() { return std::move(reservation_); }
-  // After the end, once it is known to have committed.
-  void spend_uploads() noexcept;
+  // After the end, once its commit's outcome is known.
+  void tell_uploads(Outcome outcome) noexcept;
   // After the end: whether one of its waits for the server took the whole timeout.
   [[nodiscard]] bool timed_out() const { return timed_out_; }
 

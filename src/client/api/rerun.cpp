@@ -128,10 +128,8 @@ std::optional<CommitNumber> commit_and_settle(Client& client, Attempt& attempt,
     return attempt.commit(start);
   } catch (const OutcomeUnknown& doubt) {
     const Verdict verdict = resolve(client, doubt);
-    if (verdict.outcome == Outcome::committed) {
-      attempt.spend_uploads();
-      return verdict.commit;
-    }
+    attempt.tell_uploads(verdict.outcome);
+    if (verdict.outcome == Outcome::committed) return verdict.commit;
     throw Unavailable("the connection broke and the transaction did not commit: run it again");
   }
 }

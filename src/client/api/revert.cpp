@@ -173,12 +173,14 @@ void bring_file_back(api::Attempt::Open& update, std::string_view name, tree::Va
       static_cast<FileId>(file));  // Check-outs refuse its return as they do a drop.
 }
 
-// What `strake lost --erase` has set aside is in neither state, so no write names it. Rewriting its
-// pages whole tells `--put-back` that they have changed since.
-void supersede_what_is_aside(client::Work& update, FileId file) {
+// An object that was made after the revision, and then set aside by `strake lost --erase`, is in
+// neither state, so no write names it. Rewriting its page whole tells `--put-back` that it has
+// changed since. What was set aside before the revision would have been in it, and may come back.
+void supersede_what_is_aside(client::Work& update, FileId file, CommitNumber revision) {
   std::set<PageId> pages;
   for (const AsidePage& aside : update.aside().pages) {
-    if (!aside.touched.is_all() && update.file_of(aside.page) == file) pages.insert(aside.page);
+    if (aside.commit <= revision || aside.touched.is_all()) continue;
+    if (update.file_of(aside.page) == file) pages.insert(aside.page);
   }
   for (const PageId page : pages)
     update.erase_lost(page, Remnant::known_part(update.read_page(page)));
@@ -202,7 +204,9 @@ Reverted Transaction::revert(std::string_view file, const Revision& to,
     std::vector<ObjectId> own = client::PageScan::lock(update.work, id);
     client::Work now(*update.client);
     const Reverted done = Reverter(update, old, now, part_after).run(id, std::move(own));
-    if (!done.stopped_after) supersede_what_is_aside(update.work, id);
+    if (!done.stopped_after) {
+      supersede_what_is_aside(update.work, id, old.participant().footprint().snapshot.value());
+    }
     update.work.check_writable();  // Otherwise it has lost the lock, and `now` was another state.
     return done;
   });

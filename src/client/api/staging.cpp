@@ -208,7 +208,8 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   open.published.push_back(record_.value());
 }
 
-void Staging::check_unspent() const {
+void Staging::check_unspent() {
+  if (doubt_) note_outcome(client_->outcome(*doubt_).outcome);
   if (spent_) gone();
 }
 

@@ -31,9 +31,14 @@ class Staging : public std::enable_shared_from_this<Staging> {
   [[nodiscard]] std::uint64_t size() const { return staged_ + tail_.size(); }
   // Makes the bytes those of `id`, where `old` is stored now.
   void publish(Attempt::Open& open, ObjectId id, const std::optional<Object>& old);
-  // One that has no record to erase must be told of its commit. The second throws NotFound.
-  void note_spent() { spent_ = true; }
-  void check_unspent() const;
+  // One that has no record to erase must be told of its commit.
+  void note_doubt(const TransactionId& commit) { doubt_ = commit; }
+  void note_outcome(Outcome outcome) {
+    spent_ = spent_ || outcome == Outcome::committed;
+    doubt_.reset();
+  }
+  // Throws NotFound. It first settles a commit that was not answered.
+  void check_unspent();
 
  private:
   void flush();
@@ -55,6 +60,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   std::optional<protocol::Key> carrier_;  // The last transaction to publish it.
   std::uint64_t staged_ = 0;
   std::vector<std::byte> tail_;
+  std::optional<TransactionId> doubt_;
   bool offered_ = false;
   bool spent_ = false;
   bool broken_ = false;
