@@ -41,12 +41,21 @@ std::shared_ptr<Handle<T>> handle(T value, const char* noun) {
   return std::make_shared<Handle<T>>(std::move(value), noun);
 }
 
-// The exception, or api::doubt_within() in its place if it is an OutcomeUnknown.
-py::object as_doubt_within(const py::object& exception) {
+// The exception, or api::doubt_within() in its place if it is an OutcomeUnknown. As an
+// interruption's cause it stays one, since that is how a script learns that a commit was sent. No
+// id is true of both transactions, so outcome() refuses the one that it has.
+py::object as_doubt_within(const py::object& exception, bool as_cause) {
   if (!py::isinstance(exception, value_class("OutcomeUnknown")) || !py::hasattr(exception, "id")) {
     return exception;
   }
-  py::object doubt = to_exception(api::doubt_within(exception.attr("id").cast<TransactionId>()));
+  constexpr std::string_view prefix = "around ";
+  const std::string text = to_text(exception.attr("id"));
+  const auto inner =
+      TransactionId::parse(text.substr(text.starts_with(prefix) ? prefix.size() : 0));
+  const Misuse misuse = api::doubt_within(inner);
+  py::object doubt =
+      as_cause ? to_exception(OutcomeUnknown(misuse.what(), inner)) : to_exception(misuse);
+  if (as_cause) doubt.attr("id") = std::string(prefix) + inner.to_string();
   PyException_SetCause(doubt.ptr(), exception.inc_ref().ptr());
   return doubt;
 }
@@ -172,9 +181,10 @@ class Body {
   }
 
   void hide_inner_ids(const py::object& interruption) {
-    outcome_ = as_doubt_within(outcome_);
+    outcome_ = as_doubt_within(outcome_, /*as_cause=*/false);
     if (PyObject* cause = interruption ? PyException_GetCause(interruption.ptr()) : nullptr) {
-      PyException_SetCause(interruption.ptr(), as_doubt_within(steal(cause)).release().ptr());
+      PyException_SetCause(interruption.ptr(),
+                           as_doubt_within(steal(cause), /*as_cause=*/true).release().ptr());
     }
   }
 

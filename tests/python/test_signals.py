@@ -148,8 +148,10 @@ class LateSignals(ServerTest):
         with self.assertRaises(TimeoutError) as raised, contextlib.ExitStack() as stack:
             self.db.update(lambda _: self.db.update(inner))
         self.server.thaw()
-        self.assertIsInstance(raised.exception.__cause__, strake.Misuse)
-        doubt = raised.exception.__cause__.__cause__
+        cause = raised.exception.__cause__
+        self.assertIsInstance(cause, strake.OutcomeUnknown)
+        self.assertRaises(strake.Misuse, self.db.outcome, cause.id)
+        doubt = cause.__cause__
         self.assertEqual(doubt.id, ids[-1])
 
         with self.assertRaisesRegex(strake.Misuse, doubt.id) as raised:

@@ -127,17 +127,17 @@ TEST_F(ClaimAgain, NorDoesOneThatIsInterruptedAtAnyStep) {
   EXPECT_GT(interrupted, 0);
 }
 
-TEST_F(ClaimAgain, ASaveOrAReleaseOfTheNewClaimEndsTheCheckForGood) {
+TEST_F(ClaimAgain, AMergeOutlastsTheNewClaimButExcusesNoLaterChange) {
   expect_refused_though_read(p);
   {
     const Claim dropped = a.db.claim(p);
     merge({p});
   }
-  Claim released = a.db.claim(q);
-  a.read(q);
-  released.release();
-  b.write({p, q}, "B again");
-  a.write({p, q}, "unchecked");
+  a.write({p}, "painted");
+  restart_server();
+  a.write({p}, "painted again");
+  b.write({p}, "B again");
+  expect_refused_though_read(p);
 }
 
 TEST_F(ClaimAgain, ReleasingTheClaimThatWasRefusedLeavesTheCheck) {
@@ -304,15 +304,92 @@ TEST_F(ClaimAgain, MD3ASaveThatIsRefusedEndsNoCheck) {
   expect_refused(p);
 }
 
-TEST_F(ClaimAgain, MD7AfterOneTaskHasMergedOthersMaySave) {
-  Claim again;
+TEST_F(ClaimAgain, MD7AfterTheClaimsThreadHasMergedAnyMaySave) {
+  on_another_thread([&] { expect_refused(p); });
+  const Claim again = a.db.claim(p);
+  a.read(p);
+  for (const char* text : {"merged", "painted"}) {
+    on_another_thread([&] { a.write({p}, text); });
+    EXPECT_EQ(truth(p), text);
+  }
+}
+
+TEST_F(ClaimAgain, MG6AnotherThreadsMergeExcusesNoThirdOne) {
+  Claim panel;
   on_another_thread([&] {
     expect_refused(p);
-    again = a.db.claim(p);
+    panel = a.db.claim(p);
     merge({p});
   });
-  on_another_thread([&] { a.write({p}, "painted"); });
-  EXPECT_EQ(truth(p), "painted");
+  on_another_thread([&] {
+    expect_refused(p);
+    merge({p});
+  });
+}
+
+TEST_F(ClaimAgain, MG6AThreadThatRenewsTheClaimExcusesTheEditorAtNoLoss) {
+  for (const char* edit : {"B again", "B a third time", "B at last"}) {
+    on_another_thread([&] {
+      a.read(r);
+      EXPECT_FALSE(lost.held());
+      lost = a.db.claim(p);
+      a.read(p);
+    });
+    expect_refused_though_read(p);
+    merge({p});
+    restart_server();
+    b.write({p}, edit);
+  }
+}
+
+TEST_F(ClaimAgain, KB4TwoCallsAtOnceLeaveTheCheckWhereverOneIsInterrupted) {
+  expect_refused(p);
+  a.station.route.least_delay = a.station.route.most_delay = 10ms;
+  int interrupted = 0;
+  for (Duration delay = 0ms; delay < 100ms; delay += 5ms) {
+    pass(2 * lease);  // So that each call must ask before it reads.
+    const auto claim = [&] { return a.db.claim(p); };
+    auto first = a.start(claim);
+    auto second = a.start(claim);
+    pass(delay);
+    a.station.interrupted = true;
+    std::vector<Claim> taken;
+    for (auto* claiming : {&first, &second}) {
+      try {
+        taken.push_back(claiming->get());
+      } catch (const Unavailable&) {
+        ++interrupted;
+      }
+    }
+    a.station.interrupted = false;
+    expect_refused(p);
+    taken.clear();
+    expect_refused(p);
+  }
+  EXPECT_GT(interrupted, 0);
+  lost = a.db.claim(p);
+  merge({p});
+}
+
+TEST_F(ClaimAgain, KB4AClaimThatIsLostAsItsCallEndsIsChecked) {
+  a.station.route.least_delay = a.station.route.most_delay = 10ms;
+  int lost_in_the_call = 0;
+  for (Duration delay = 0ms; delay < 100ms; delay += 5ms) {
+    a.read(r);
+    auto claiming = a.start([&] { return a.db.claim(r); });
+    pass(delay);
+    const bool returned = claiming.done();
+    restart_server();
+    const Claim claim = claiming.get();
+    try {
+      b.increment(r);
+    } catch (const Claimed&) {
+      continue;
+    }
+    lost_in_the_call += returned ? 0 : 1;
+    expect_refused_though_read(r);
+  }
+  EXPECT_GT(lost_in_the_call, 0);
 }
 
 TEST_F(ClaimAgain, AnInheritedCheckPassesWhatNobodyElseHasChanged) {

@@ -91,13 +91,57 @@ TEST_F(ForgottenCheckOut, MD1NorDoesItAfterARestartOrAmongMany) {
 }
 
 TEST_F(ForgottenCheckOut, MD1TheNewestAreKeptOnceThereAreTooMany) {
-  for (int i = 0; i < 4100; ++i) c.db.forget_check_out(other_tool.check_out(q));
+  other_tool.check_in(ana.check_out(r));
+  save(r);  // So it has heard of that one.
+  for (int i = 0; i < 4100; ++i) b.db.check_in(c.db.check_out(q));
   forget(ana.check_out(p));
+  other_tool.check_in(ana.check_out(p2));
   restart_server();
-  for (int i = 0; i < 10; ++i) c.db.forget_check_out(other_tool.check_out(q));
+  for (int i = 0; i < 10; ++i) b.db.check_in(c.db.check_out(q));
   restart_server();
   expect_refused(p);
+  save(p2);
+  save(r);
   EXPECT_THAT(c.db.check_outs(), testing::IsEmpty());
+}
+
+TEST_F(ForgottenCheckOut, MG2RefusesSavesHoweverManyAreForgottenAfterIt) {
+  forget(ana.check_out(p));
+  for (int i = 0; i < 4100; ++i) c.db.forget_check_out(other_tool.check_out(q));
+  restart_server();
+  expect_refused(p);
+}
+
+TEST_F(ForgottenCheckOut, MG7DoesNotRefuseWhatARequiredOneCovers) {
+  for (const bool wider : {true, false}) {
+    const CheckOutNumber first = wider ? ana.check_out(std::array{p, q}) : ana.check_out(file);
+    forget(first);
+    const CheckOutNumber again = wider ? ana.check_out(file) : ana.check_out(p);
+    const auto save_under_it = [&](ObjectId id) {
+      ana.update([&](Transaction& txn) {
+        txn.require_check_out(again);
+        set(txn, id, "merged");
+      });
+    };
+    save_under_it(p);
+    EXPECT_THROW(save_under_it(wider ? q : p2), ClaimLost);
+    save_under_it(p);
+    ana.check_in(again);
+    EXPECT_THROW(ana.check_in(first), NotFound);
+  }
+}
+
+TEST_F(ForgottenCheckOut, AnOwnCheckInFailsNoCommitThatCrossesIt) {
+  const CheckOutNumber number = ana.check_out(file);
+  Transaction txn = ana.begin();
+  set(txn, p, "draft");
+  station.route.hold(to_client);
+  auto checking_in = a.start([&] { ana.check_in(number); });
+  auto saving = a.start([&] { txn.commit(); });
+  station.route.release(to_client);
+  checking_in.get();
+  saving.get();
+  EXPECT_EQ(truth(p), "draft");
 }
 
 TEST_F(ForgottenCheckOut, MD8CheckingOutItsFileUnawaresExcusesNothing) {

@@ -42,10 +42,16 @@ bool ClaimedObjects::Known::differs_from(const Digest& found) const {
   return expected && (expected->digest != found || sightings.differ_after(*expected));
 }
 
-bool ClaimedObjects::Known::is_known_to(Thread thread, const Digest& found) const {
-  const auto reader = std::ranges::find(readers, thread, &Reader::thread);
-  if (reader != readers.end() && reader->newest.digest == found) return true;
-  return !differs_from(found) && !merged;
+void ClaimedObjects::Reader::note_read(const Version& version, bool told) {
+  if (version.state >= newest.state) newest = version;
+  if (told) merged = newest;
+}
+
+bool ClaimedObjects::Reader::has_merged(const Version& change) const {
+  const auto shows_it = [&](const Version& read) {
+    return read.digest == change.digest || read.state > change.state;
+  };
+  return merged && shows_it(*merged) && shows_it(newest);
 }
 
 ClaimedObjects::Digest ClaimedObjects::digest_of(const std::optional<Object>& object,
@@ -71,66 +77,94 @@ void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects,
 bool ClaimedObjects::knows(ObjectId id) const { return !entries_of(known_, id).empty(); }
 
 void ClaimedObjects::fill(protocol::Key claim, const Reading& reading) {
-  const std::vector<ObjectId>& objects = claims_.at(claim).objects;
+  Claim& given = claims_.at(claim);
+  given.stands = true;
   ++now_;
-  for (std::size_t i = 0; i < objects.size(); ++i) {
-    Known& known = known_.at({objects[i], claim});
+  for (std::size_t i = 0; i < given.objects.size(); ++i) {
+    Known& known = known_.at({given.objects[i], claim});
     if (!known.expected) known.expected = {reading.state, reading.digests[i]};
     known.given = now_;
+    for (auto& [entry, earlier] : entries_of(known_, given.objects[i])) {
+      if (earlier.told) tell(entry, earlier, given.thread);
+    }
   }
 }
 
+void ClaimedObjects::tell(const Entry& entry, Known& known, Thread thread) const {
+  known.told = true;
+  for (Reader& other : known.others) other.merged = other.newest;
+  if (thread_of(entry) != thread) return;
+  known.owner_told = std::min(known.owner_told, now_);
+  known.owner.merged = known.owner.newest;
+}
+
 void ClaimedObjects::note_told(protocol::Key claim, Thread thread) noexcept {
-  Claim* lost = find_in(claims_, claim);
-  if (lost == nullptr || (lost->thread == thread ? lost->own_thread_told : lost->told) != not_yet) {
-    return;
-  }
+  const Claim* lost = find_in(claims_, claim);
+  if (lost == nullptr) return;
   ++now_;
-  const auto tell = [&](Claim& one) {
-    one.told = std::min(one.told, now_);
-    if (one.thread == thread) one.own_thread_told = std::min(one.own_thread_told, now_);
-  };
-  tell(*lost);
   for (const ObjectId id : lost->objects) {
-    for (const auto& [entry, known] : entries_of(known_, id)) {
-      if (entry.second < claim && known.parted != not_yet) tell(*find_in(claims_, entry.second));
+    for (auto& [entry, known] : entries_of(known_, id)) {
+      const bool inherited = entry.second < claim && known.parted != not_yet;
+      if (entry.second == claim || inherited) tell(entry, known, thread);
     }
   }
+}
+
+template <class Test>
+bool ClaimedObjects::any_heir(const Entry& entry, Moment at, Test test) const {
+  return std::ranges::any_of(entries_of(known_, entry.first), [&](const auto& other) {
+    return other.first > entry && other.second.given <= at && at < other.second.parted &&
+           test(other.first, other.second);
+  });
 }
 
 void ClaimedObjects::note_read(ObjectId id, const Version& version, Thread thread) {
   for (auto& [entry, known] : entries_of(known_, id)) {
-    std::vector<Reader>& readers = known.readers;
-    const auto reader = std::ranges::find(readers, thread, &Reader::thread);
-    if (reader == readers.end()) {
-      if (readers.size() == most_readers) readers.erase(readers.begin());
-      readers.push_back({thread, version});
-    } else if (version.state >= reader->newest.state) {
-      reader->newest = version;
+    // An owner that knows may leave it to another thread to claim again and merge.
+    const auto is_deputy = [&, since = known.owner_told](const Entry& heir, const Known& its) {
+      return thread_of(heir) == thread && its.given > since;
+    };
+    const bool is_owner = thread_of(entry) == thread;
+    if (is_owner || any_heir(entry, now_, is_deputy)) {
+      known.owner.note_read(version, known.owner_told != not_yet);
     }
+    if (is_owner) continue;
+    std::vector<Reader>& others = known.others;
+    auto reader = std::ranges::find(others, thread, &Reader::thread);
+    if (reader == others.end()) {
+      if (others.size() == most_readers) others.erase(others.begin());
+      reader = others.insert(others.end(), {thread});
+    }
+    reader->note_read(version, known.told);
   }
 }
 
-bool ClaimedObjects::any_lost(const IsHeld& is_held) const {
-  return std::ranges::any_of(claims_, [&](const auto& claim) { return !is_held(claim.first); });
+bool ClaimedObjects::note_losses(const IsHeld& is_held) {
+  bool any = false;
+  for (auto& [key, claim] : claims_) {
+    if (is_held(key)) continue;
+    any = true;
+    if (!std::exchange(claim.stands, false)) continue;
+    for (const ObjectId id : claim.objects) {
+      for (auto& [entry, known] : entries_of(known_, id)) {
+        known.told = false;
+        known.owner_told = not_yet;
+      }
+    }
+  }
+  return any;
 }
 
 void ClaimedObjects::remove(protocol::Key claim, Parting parting,
-                            std::optional<std::uint64_t> held_in, Thread thread) noexcept {
-  const Claim* gone = find_in(claims_, claim);
+                            std::optional<std::uint64_t> held_in) noexcept {
+  Claim* gone = find_in(claims_, claim);
   if (gone == nullptr) return;
   const bool released = parting == Parting::released;
+  gone->stands = false;
   ++now_;
   for (const ObjectId id : gone->objects) {
     Known* own = find_in(known_, Entry{id, claim});
     if (own == nullptr) continue;
-    for (auto& [entry, known] : entries_of(known_, id)) {
-      if (released && entry.second < claim && own->expected &&
-          find_in(claims_, entry.second)->told < own->given &&
-          is_ended_by({id, claim}, entry, own->expected->digest, thread)) {
-        end(entry, known);
-      }
-    }
     own->parted = now_;
     own->held_in = held_in;
     const bool never_given = own->given == not_yet;
@@ -150,31 +184,8 @@ void ClaimedObjects::note_never_lost(protocol::Key claim) noexcept {
   }
 }
 
-template <class Test>
-bool ClaimedObjects::any_heir(const Entry& entry, Moment at, Test test) const {
-  return std::ranges::any_of(entries_of(known_, entry.first), [&](const auto& other) {
-    return other.first > entry && other.second.given <= at && at < other.second.parted &&
-           test(other.first);
-  });
-}
-
 bool ClaimedObjects::has_heir(const Entry& entry, Moment at) const {
-  return any_heir(entry, at, [](const Entry& /*heir*/) { return true; });
-}
-
-bool ClaimedObjects::is_ended_by(const Entry& heir, const Entry& entry, const Digest& found,
-                                 Thread thread) const {
-  const auto thread_of = [&](const Entry& one) { return find_in(claims_, one.second)->thread; };
-  const Claim& lost = *find_in(claims_, entry.second);
-  const Known& known = *find_in(known_, entry);
-  const Moment given = find_in(known_, heir)->given;
-  // Another thread's claim may be for an edit of its own. It speaks for the lost claim only if
-  // that one's thread knew of the loss, and has not claimed again itself.
-  const auto is_own = [&](const Entry& one) { return thread_of(one) == lost.thread; };
-  if (!is_own(heir) && (given < lost.own_thread_told || any_heir(entry, now_, is_own)))
-    return false;
-  return known.is_known_to(thread_of(heir), found) ||
-         (lost.told < given && known.is_known_to(thread, found));
+  return any_heir(entry, at, [](const Entry& /*heir*/, const Known& /*its*/) { return true; });
 }
 
 // An older check refuses all that a later one would. But it stands for that only if their claims
@@ -184,16 +195,16 @@ void ClaimedObjects::prune(ObjectId id) {
   const auto is_left = [](const Known& known) {
     return known.parted != not_yet && known.ended == not_yet;
   };
-  const auto has_stand_in = [&](const Entry& entry) {
+  const auto has_stand_in = [&](const Entry& entry, const Known& known) {
     return std::ranges::any_of(entries, [&](const auto& older) {
       const Claim& first = *find_in(claims_, older.first.second);
       const Claim& later = *find_in(claims_, entry.second);
       return older.first < entry && is_left(older.second) && first.hash == later.hash &&
-             first.thread == later.thread && (first.told == not_yet || later.told != not_yet);
+             first.thread == later.thread && (!older.second.told || known.told);
     });
   };
   for (auto& [entry, known] : entries) {
-    if (is_left(known) && (!has_heir(entry, now_) || has_stand_in(entry))) {
+    if (is_left(known) && (!has_heir(entry, now_) || has_stand_in(entry, known))) {
       end(entry, known);
     }
   }
@@ -294,9 +305,6 @@ void ClaimedObjects::apply(const OwnCommit& commit, const std::optional<Verdict>
   for (const auto& [entry, digest] : commit.changes) {
     if (auto* known = find_in(known_, entry)) {
       known->expected = {state, verdict ? digest : unknown_object};
-      if (!verdict || known->ends_with != commit.id) continue;
-      ++now_;
-      end(entry, *known);
     }
   }
 }
@@ -313,28 +321,15 @@ std::vector<ClaimedObjects::Entry> ClaimedObjects::to_check(std::span<const Redo
   return entries;
 }
 
-bool ClaimedObjects::admit(const Entry& entry, const Digest& found, const Save& save) {
+bool ClaimedObjects::admit(const Entry& entry, const Version& found, const Save& save) {
   Known& known = known_.at(entry);
-  const Claim& lost = claims_.at(entry.second);
-  const auto ends_it = [&](const Entry& heir) {
-    return is_ended_by(heir, entry, found, save.thread);
-  };
-  if (lost.told <= save.began && any_heir(entry, save.began, ends_it)) {
-    known.ends_with = save.id;
-    return true;
+  if (known.differs_from(found.digest)) {
+    known.change = found;
+    if (!has_heir(entry, save.began)) return false;
   }
-  const bool is_own = save.thread == lost.thread;
-  if (!known.differs_from(found) && (!known.merged || !is_own)) return true;
-  if (save.began < (is_own ? lost.own_thread_told : lost.told) || !has_heir(entry, save.began) ||
-      !known.is_known_to(save.thread, found)) {
-    return false;
-  }
-  if (is_own) {
-    known.ends_with = save.id;
-  } else {
-    known.merged = true;
-  }
-  return true;
+  if (!known.change || known.owner.has_merged(*known.change)) return true;
+  const auto saver = std::ranges::find(known.others, save.thread, &Reader::thread);
+  return saver != known.others.end() && saver->has_merged(*known.change);
 }
 
 }  // namespace strake::client

@@ -20,11 +20,11 @@ namespace strake::client {
 // The rule: a commit is checked against every lost claim on what it writes, as the claims stood
 // when it began. A claim's *heir* is any later claim of the object that the program has.
 //
-// 1. A save may replace another's change only if the lost claim has told of its loss, has an heir,
-//    and the object has been read again: by the thread that saves, or the one that claimed again.
-//    The check then ends, unless the lost claim's own thread may know nothing of all this.
-// 2. Releasing a claim ends its check. Dropping it, by destruction or assignment, leaves the check
-//    to its heirs, and it ends with the last of them.
+// 1. Once someone else has changed the object, a save passes only if the thread that saves, or the
+//    one that took the lost claim, has *merged*: it has read that change, and the claim has told of
+//    the loss. The save that replaces the change also needs an heir.
+// 2. Nothing that a thread reads or saves ends the check. Releasing the claim does. Dropping it, by
+//    destruction or assignment, leaves the check to its heirs, and it ends with the last of them.
 class ClaimedObjects {
  public:
   using Digest = std::pair<std::uint64_t, std::uint64_t>;
@@ -50,7 +50,6 @@ class ClaimedObjects {
   using Thread = const void*;  // As from Link::thread().
   using Entry = std::pair<ObjectId, protocol::Key>;
   struct Save {
-    TransactionId id;
     Moment began = 0;
     Thread thread{};
   };
@@ -70,10 +69,10 @@ class ClaimedObjects {
   void note_told(protocol::Key claim, Thread thread) noexcept;
   // The program's thread has been given what the object held in that state.
   void note_read(ObjectId id, const Version& version, Thread thread);
-  [[nodiscard]] bool any_lost(const IsHeld& is_held) const;
+  // What was told before an object's latest loss no longer counts. Says whether any claim is lost.
+  bool note_losses(const IsHeld& is_held);
   // `held_in` is the present session, if that has the claim for all that the client has heard.
-  void remove(protocol::Key claim, Parting parting, std::optional<std::uint64_t> held_in,
-              Thread thread) noexcept;
+  void remove(protocol::Key claim, Parting parting, std::optional<std::uint64_t> held_in) noexcept;
   // That session has answered since, so the claim was never lost, and no commit checks it.
   void note_never_lost(protocol::Key claim) noexcept;
 
@@ -98,7 +97,7 @@ class ClaimedObjects {
   [[nodiscard]] std::vector<Entry> to_check(std::span<const Redo> parts, Moment began,
                                             std::uint64_t session, const IsHeld& is_held) const;
   // Whether one of those lets that commit replace what the object holds now.
-  [[nodiscard]] bool admit(const Entry& entry, const Digest& found, const Save& save);
+  [[nodiscard]] bool admit(const Entry& entry, const Version& found, const Save& save);
 
  private:
   static constexpr Moment not_yet = ~Moment{0};
@@ -115,23 +114,28 @@ class ClaimedObjects {
     State other_;  // The newest in which it had another digest than that.
   };
   struct Reader {
+    void note_read(const Version& version, bool told);
+    [[nodiscard]] bool has_merged(const Version& change) const;
+
     Thread thread{};
-    Version newest;  // That it has read.
+    Version newest{};                 // That it has read.
+    std::optional<Version> merged{};  // Likewise, as of when the loss was last known.
   };
   struct Known {
     [[nodiscard]] bool differs_from(const Digest& found) const;
-    // Whether a draft that the thread holds has had the chance to take in others' changes.
-    [[nodiscard]] bool is_known_to(Thread thread, const Digest& found) const;
 
     std::optional<Version> expected;  // Nothing until the object has been read.
     Sightings sightings;
-    std::vector<Reader> readers;
-    // Another thread than the claim's has merged a change, which the claim's may not know of.
-    bool merged = false;
-    std::optional<TransactionId> ends_with;  // If that commits.
-    Moment given = not_yet;                  // The program has the claim from then...
-    Moment parted = not_yet;                 // ...until then.
-    Moment ended = not_yet;                  // Commits that begin from then on do not check it.
+    std::optional<Version> change;  // The last by someone else that a save has found.
+    Reader owner;                   // The claim's own thread.
+    std::vector<Reader> others;
+    bool told = false;
+    // The claim's own thread is the likeliest to hold a draft, so it must have been told itself, or
+    // have claimed again once another was.
+    Moment owner_told = not_yet;
+    Moment given = not_yet;   // The program has the claim from then...
+    Moment parted = not_yet;  // ...until then.
+    Moment ended = not_yet;   // Commits that begin from then on do not check it.
     // The session that seemed to have it at its parting. A commit that this takes proves it right.
     std::optional<std::uint64_t> held_in;
   };
@@ -140,8 +144,7 @@ class ClaimedObjects {
     std::size_t hash = 0;     // Of those.
     std::size_t entries = 0;  // In `known_`.
     Thread thread{};          // That took it.
-    Moment told = not_yet;
-    Moment own_thread_told = not_yet;
+    bool stands = false;      // The program has it, and no loss has been noted.
   };
   struct OwnCommit {
     TransactionId id;
@@ -155,9 +158,10 @@ class ClaimedObjects {
   template <class Test>
   [[nodiscard]] bool any_heir(const Entry& entry, Moment at, Test test) const;
   [[nodiscard]] bool has_heir(const Entry& entry, Moment at) const;
-  // Whether the heir ends the entry's check for good, as `thread` saves or releases the heir.
-  [[nodiscard]] bool is_ended_by(const Entry& heir, const Entry& entry, const Digest& found,
-                                 Thread thread) const;
+  [[nodiscard]] Thread thread_of(const Entry& entry) const {
+    return find_in(claims_, entry.second)->thread;
+  }
+  void tell(const Entry& entry, Known& known, Thread thread) const;
   // Ends the checks of an object that dropped claims have no reason to leave behind.
   void prune(ObjectId id);
   void end(const Entry& entry, Known& known);

@@ -215,11 +215,15 @@ class Client final : private Link::Listener {
   // Nothing if the id's history has been discarded.
   [[nodiscard]] std::optional<Verdict> verdict_if_any(Lock& lock, const TransactionId& id)
       STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] FileId file_of(Lock& lock, PageId page) STRAKE_REQUIRES(client_mutex);
   // As in TakenCheckOuts. It may unlock to ask for files, so `taken` must be a copy.
   [[nodiscard]] std::optional<ObjectId> covered(Lock& lock, const TakenCheckOuts::Taken& taken,
                                                 const TakenCheckOuts::Objects& written)
       STRAKE_REQUIRES(client_mutex);
-  void look_for_ended_check_outs(Lock& lock) STRAKE_REQUIRES(client_mutex);
+  // Those of its check-outs that have ended, and that a new one of `cover` would renew.
+  [[nodiscard]] std::vector<CheckOutNumber> ended_before(Lock& lock,
+                                                         const TakenCheckOuts::Cover& cover)
+      STRAKE_REQUIRES(client_mutex);
 
   std::unique_ptr<Link> link_;
   const Settings settings_;

@@ -5,10 +5,32 @@
 
 namespace strake::client {
 
-void Client::look_for_ended_check_outs(Lock& lock) {
-  const HashSet<CheckOutNumber> asked = check_outs_.numbers();
+std::vector<CheckOutNumber> Client::ended_before(Lock& lock, const TakenCheckOuts::Cover& cover) {
+  // A file's check-out is no answer to the loss of an object's, or the reverse, unless that is
+  // known.
+  std::vector<CheckOutNumber> ended;
+  HashSet<CheckOutNumber> repeated;
+  for (const auto* near : check_outs_.near(cover)) {
+    const bool overlaps = TakenCheckOuts::overlap(near->cover, cover);
+    if (near->lost || (overlaps && near->has_ended())) {
+      ended.push_back(near->number);
+    } else if (overlaps) {
+      repeated.insert(near->number);
+    }
+  }
+  if (repeated.empty()) return ended;
   const auto listed = insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{});
-  check_outs_.note_listing(asked, listed, counters_.restores);
+  for (const protocol::CheckedOut& one : listed.all) repeated.erase(one.number);
+  ended.insert(ended.end(), repeated.begin(), repeated.end());
+  return ended;
+}
+
+FileId Client::file_of(Lock& lock, PageId page) {
+  if (!current_ || !current_->ids.file_of(page)) {
+    const auto serials = insist<protocol::Serials>(lock, protocol::TakeSerials{extent_of(page)});
+    current_->ids.add_serials(extent_of(page), serials);
+  }
+  return current_->ids.file_of(page).value();
 }
 
 std::optional<ObjectId> Client::covered(Lock& lock, const TakenCheckOuts::Taken& taken,
@@ -16,11 +38,7 @@ std::optional<ObjectId> Client::covered(Lock& lock, const TakenCheckOuts::Taken&
   TakenCheckOuts::Files files;
   for (const auto& [page, objects] : written) {
     if (!TakenCheckOuts::needs_files(taken)) break;
-    if (!current_ || !current_->ids.file_of(page)) {
-      const auto serials = insist<protocol::Serials>(lock, protocol::TakeSerials{extent_of(page)});
-      current_->ids.add_serials(extent_of(page), serials);
-    }
-    files[page] = current_->ids.file_of(page).value();
+    files[page] = file_of(lock, page);
   }
   return TakenCheckOuts::covered(taken, written, files);
 }
@@ -30,20 +48,7 @@ void Client::take_check_out(const protocol::TakeCheckOut& take,
   TakenCheckOuts::Pending pending = TakenCheckOuts::prepare(take);
   TakenCheckOuts::Taken& taken = pending.front();
   Lock lock(mutex_);
-  const auto is_repeated = [&](const TakenCheckOuts::Taken* one) {
-    return !one->gone && !one->lost && TakenCheckOuts::overlap(one->cover, taken.cover);
-  };
-  if (std::ranges::any_of(check_outs_.near(taken.cover), is_repeated))
-    look_for_ended_check_outs(lock);
-  // A file's check-out is no answer to the loss of an object's, or the reverse, unless that is
-  // known.
-  std::vector<CheckOutNumber> earlier;
-  for (const auto* near : check_outs_.near(taken.cover)) {
-    if (near->lost || (near->gone && TakenCheckOuts::overlap(near->cover, taken.cover))) {
-      earlier.push_back(near->number);
-    }
-  }
-  const std::uint64_t restores = counters_.restores;
+  const std::vector<CheckOutNumber> earlier = ended_before(lock, taken.cover);
   lock.unlock();
   std::exception_ptr unanswered;
   try {
@@ -54,7 +59,6 @@ void Client::take_check_out(const protocol::TakeCheckOut& take,
   }
   taken.number = take.number;
   lock.lock();
-  taken.restores = unanswered ? restores : counters_.restores;
   check_outs_.add(pending);
   if (unanswered) std::rethrow_exception(unanswered);
   try {

@@ -86,7 +86,6 @@ bool Client::holds(protocol::Key claim) {
       case Echo::missing:
         if (link_->interrupted()) return false;  // The caller raises, and so tells nobody.
         give_up(claim);
-        look_for_lost_claims();
     }
   }
   tell_of_loss(claim);
@@ -94,12 +93,13 @@ bool Client::holds(protocol::Key claim) {
 }
 
 void Client::tell_of_loss(protocol::Key claim) {
+  look_for_lost_claims();
   // An interrupted caller raises something else, and so tells nobody.
   if (!link_->interrupted()) claimed_.note_told(claim, link_->thread());
 }
 
 void Client::look_for_lost_claims() {
-  has_lost_claims_ = claimed_.any_lost([this](protocol::Key key) {
+  has_lost_claims_ = claimed_.note_losses([this](protocol::Key key) {
     client_mutex.assume_held();
     return has_claim(key);
   });
@@ -107,9 +107,9 @@ void Client::look_for_lost_claims() {
 
 void Client::release(protocol::Key claim, ClaimedObjects::Parting parting) noexcept {
   Lock lock(mutex_);
+  if (!has_claim(claim)) look_for_lost_claims();
   claimed_.remove(claim, parting,
-                  has_claim(claim) ? std::optional(counters_.sessions) : std::nullopt,
-                  link_->thread());
+                  has_claim(claim) ? std::optional(counters_.sessions) : std::nullopt);
   if (has_lost_claims_) look_for_lost_claims();
   // Wait, so that whoever is told of the release next finds the objects free.
   if (give_up(claim) && !timed_out_ && ping(lock) != Echo::missing) claimed_.note_never_lost(claim);

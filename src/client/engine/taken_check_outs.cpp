@@ -29,33 +29,6 @@ void TakenCheckOuts::remove(CheckOutNumber number) noexcept {
   all_.remove_if([&](const Taken& taken) { return taken.number == number; });
 }
 
-void TakenCheckOuts::remove(const HashSet<CheckOutNumber>& gone) noexcept {
-  if (!gone.empty())
-    all_.remove_if([&](const Taken& taken) { return gone.contains(taken.number); });
-}
-
-HashSet<CheckOutNumber> TakenCheckOuts::numbers() const {
-  HashSet<CheckOutNumber> numbers;
-  for (const Taken& taken : all_) {
-    if (!taken.doubt) numbers.insert(taken.number);
-  }
-  return numbers;
-}
-
-void TakenCheckOuts::note_listing(const HashSet<CheckOutNumber>& asked,
-                                  const protocol::CheckOuts& listed, std::uint64_t restores) {
-  HashSet<CheckOutNumber> present;
-  for (const protocol::CheckedOut& one : listed.all) present.insert(one.number);
-  for (Taken& taken : all_) {
-    if (!asked.contains(taken.number)) continue;
-    const bool was_gone = std::exchange(taken.gone, !present.contains(taken.number));
-    // A restore leaves no mark of those that it undoes.
-    if (std::exchange(taken.restores, restores) != restores && taken.gone && !was_gone)
-      taken.lost = true;
-  }
-  list_at_ = std::max(fewest_to_list, 2 * all_.size());
-}
-
 void TakenCheckOuts::renew(CheckOutNumber ended, const Cover& cover) {
   Taken* taken = find(ended);
   if (taken == nullptr) return;

@@ -8,7 +8,8 @@
 namespace strake::client {
 
 // The check-outs that a connection has taken and not checked in. Its program may hold drafts of
-// what they cover, so its commits rely on them unasked. The client's mutex guards it.
+// what they cover, so a commit to that passes only if the server vouches that each still stands, or
+// has been checked in. The client's mutex guards it.
 class TakenCheckOuts {
  public:
   using Objects = HashMap<PageId, ObjectSet>;
@@ -22,9 +23,7 @@ class TakenCheckOuts {
     Cover cover;
     Cover renewed;                       // What has been checked out again since it ended.
     std::optional<TransactionId> doubt;  // The commit that took it, if that was not answered.
-    std::uint64_t restores = 0;  // That the connection had met when this was last known to stand.
-    bool gone = false;  // It is not listed, so only a commit can learn whether it was forgotten.
-    bool lost = false;  // It is known to have ended without a check-in.
+    bool lost = false;                   // It has ended, and the server knows of no check-in.
 
     [[nodiscard]] bool has_ended() const {
       return lost || !renewed.objects.empty() || !renewed.files.empty();
@@ -38,14 +37,6 @@ class TakenCheckOuts {
   void remove(CheckOutNumber number) noexcept;
   // One that has ended no longer stands in the way of saves to what `cover` has.
   void renew(CheckOutNumber ended, const Cover& cover);
-  // A commit that relied on these has succeeded, so they had been checked in.
-  void remove(const HashSet<CheckOutNumber>& gone) noexcept;
-  // Whether it has enough to look for those that other connections have checked in.
-  [[nodiscard]] bool is_due_for_a_listing() const { return all_.size() >= list_at_; }
-  // Takes in a listing that was asked for when it had `asked`.
-  void note_listing(const HashSet<CheckOutNumber>& asked, const protocol::CheckOuts& listed,
-                    std::uint64_t restores);
-  [[nodiscard]] HashSet<CheckOutNumber> numbers() const;
   [[nodiscard]] Taken* find(CheckOutNumber number);
   [[nodiscard]] bool empty() const { return all_.empty(); }
 
@@ -61,10 +52,7 @@ class TakenCheckOuts {
   }
 
  private:
-  static constexpr std::size_t fewest_to_list = 512;
-
   std::list<Taken> all_;
-  std::size_t list_at_ = fewest_to_list;
 };
 
 }  // namespace strake::client

@@ -216,6 +216,9 @@ class Work {
   // Throws ClaimLost if the commit would overwrite another's change to an object of a lost claim.
   void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began)
       STRAKE_REQUIRES(client_mutex);
+  // What it writes, less what is covered by those of the connection's check-outs that it requires.
+  [[nodiscard]] TakenCheckOuts::Cover unvouched(Lock& lock, std::span<const Redo> parts)
+      STRAKE_REQUIRES(client_mutex);
   // Makes the commit depend on the connection's check-outs of what it writes. These throw ClaimLost
   // if one of those is known to be lost.
   void rely_on_check_outs(Lock& lock, std::span<const Redo> parts) STRAKE_REQUIRES(client_mutex);
@@ -270,7 +273,6 @@ class Work {
   HashSet<PageId> pages_added_to_;
   HashMap<ObjectId, Sum> sums_;
   std::optional<protocol::CheckOutTerms> check_out_terms_;
-  HashSet<CheckOutNumber> gone_check_outs_;  // Of those that it relies on.
   std::optional<protocol::RevisionChange> revision_change_;
   HashMap<FileId, OpenPage> open_pages_;
   SmallVector<ObjectId, 8> taken_;  // For objects of its own making, in order.

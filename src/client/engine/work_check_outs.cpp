@@ -1,5 +1,5 @@
 // How a Work's commit relies on the check-outs that its connection has taken.
-#include <charconv>
+#include <sstream>
 
 #include <fmt/format.h>
 #include <strake/errors.hpp>
@@ -21,18 +21,37 @@ TakenCheckOuts::Cover written_by(std::span<const Redo> parts) {
 
 }  // namespace
 
+TakenCheckOuts::Cover Work::unvouched(Lock& lock, std::span<const Redo> parts) {
+  TakenCheckOuts::Cover written = written_by(parts);
+  if (!check_out_terms_) return written;
+  HashSet<FileId> files;
+  for (const CheckOutNumber number : check_out_terms_->strictly_required()) {
+    const auto* required = client_.check_outs_.find(number);
+    if (required == nullptr) continue;
+    files.insert(required->cover.files.begin(), required->cover.files.end());
+    for (auto& [page, objects] : written.objects) {
+      if (const auto* named = find_in(required->cover.objects, page))
+        objects = objects.without(*named);
+    }
+  }
+  // To learn a page's file may take a round trip.
+  const auto may_refuse = [&](const auto* one) {
+    return one->lost || TakenCheckOuts::overlap(one->cover, written);
+  };
+  if (!files.empty() && std::ranges::any_of(client_.check_outs_.near(written), may_refuse)) {
+    for (auto& [page, objects] : written.objects) {
+      if (files.contains(client_.file_of(lock, page))) objects = {};
+    }
+  }
+  erase_if(written.objects, [](const auto& page) { return page.second.empty(); });
+  return written;
+}
+
 void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
   TakenCheckOuts& taken = client_.check_outs_;
   if (taken.empty()) return;
-  const TakenCheckOuts::Cover written = written_by(parts);
+  const TakenCheckOuts::Cover written = unvouched(lock, parts);
   settle_check_outs(lock, written);
-  const auto predates_a_restore = [restores = client_.counters_.restores](const auto* one) {
-    return one->restores != restores;
-  };
-  if (taken.is_due_for_a_listing() ||
-      std::ranges::any_of(taken.near(written), predates_a_restore)) {
-    client_.look_for_ended_check_outs(lock);
-  }
   std::vector<CheckOutNumber> numbers;
   for (const auto* near : taken.near(written)) {
     const bool required =
@@ -47,10 +66,6 @@ void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
     if (one == nullptr) return true;
     return one->has_ended() && !client_.covered(lock, TakenCheckOuts::Taken(*one), written.objects);
   });
-  for (const auto* near : taken.near(written)) {
-    if (near->gone && std::ranges::binary_search(numbers, near->number))
-      gone_check_outs_.insert(near->number);
-  }
   if (numbers.size() > protocol::CheckOutTerms::most_relied_on) {
     throw LimitExceeded(
         "this connection has taken too many check-outs that others checked in: connect again");
@@ -91,13 +106,14 @@ void Work::check_lost_check_outs(Lock& lock, const TakenCheckOuts::Cover& writte
 void Work::note_lost_check_out(Lock& lock, protocol::Failure& refusal,
                                std::span<const Redo> parts) {
   if (refusal.cause != protocol::Cause::claim_lost || refusal.holder.empty()) return;
-  CheckOutNumber number = 0;
-  std::from_chars(refusal.holder.data(), std::to_address(refusal.holder.end()), number);
-  if (auto* ended = client_.check_outs_.find(number)) ended->lost = true;
-  check_lost_check_outs(lock, written_by(parts));
+  std::istringstream numbers(refusal.holder);
+  numbers.imbue(std::locale::classic());
+  for (CheckOutNumber number = 0; numbers >> number;) {
+    if (auto* ended = client_.check_outs_.find(number)) ended->lost = true;
+  }
+  check_lost_check_outs(lock, unvouched(lock, parts));
   refusal = {protocol::Cause::conflict,
-             fmt::format("check-out {} has ended, though it covered none of this; run this again",
-                         number)};
+             "a check-out has ended, though it covered none of this; run this again"};
   participant_.footprint().failure = refusal;  // A Loss may have brought it first.
 }
 

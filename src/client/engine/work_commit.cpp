@@ -107,7 +107,7 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
     const bool stays_absent = !object && (write == nullptr || !write->kind);
     const auto admits = [&](const ClaimedObjects::Entry& one) {
       client_mutex.assume_held();
-      return claimed.admit(one, found, {id_, began, client_.link_->thread()});
+      return claimed.admit(one, {participant_.state(), found}, {began, client_.link_->thread()});
     };
     if (stays_absent || admits(entry)) continue;
     for (const ClaimedObjects::Entry& other : entries) {
@@ -115,7 +115,7 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
     }
     probe<"save under a lost claim refused">();
     throw ClaimLost(fmt::format("the claim on object {} was lost, and someone else has changed it; "
-                                "claim it again, read it on the thread that claims or saves, merge "
+                                "claim it again, read it on the thread that saves, merge "
                                 "their change, and save under the new claim",
                                 fmt::underlying(id)),
                     id);
@@ -202,7 +202,6 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
     participant_.raise_failure();
   }
   participant_.finish(true);
-  client_.check_outs_.remove(gone_check_outs_);
   return expect<protocol::Committed>(*call->reply).commit;
 }
 

@@ -1,4 +1,6 @@
 #pragma once
+#include <algorithm>
+#include <span>
 #include <variant>
 
 #include <strake/check_out.hpp>
@@ -58,9 +60,16 @@ struct CheckOutTerms {
 
   static constexpr std::size_t most_relied_on = 200'000;  // Over twice as many as can stand.
 
-  // The commit is to fail only if the check-out has been forgotten. The failure's `holder` is then
-  // its number.
+  // The commit is to fail if the check-out has gone, unless the server knows that it was checked
+  // in. The failure's `holder` then has the numbers of such, between spaces.
   void rely_on(CheckOutNumber number) { required.insert(required.end(), 2, number); }
+  // Those before the first that is only relied on.
+  [[nodiscard]] std::span<const CheckOutNumber> strictly_required() const {
+    return {required.begin(), std::ranges::adjacent_find(required)};
+  }
+  [[nodiscard]] std::span<const CheckOutNumber> relied_on() const {
+    return std::span(required).subspan(strictly_required().size());
+  }
 
   // It fails unless they stand, and are its account's. One that comes twice running is only relied
   // on.

@@ -168,7 +168,7 @@ struct Notices {
   std::vector<Change> changes;   // In commit order.
   std::vector<Loss> losses;
   std::vector<Touch> touches;        // In commit order. A message has all of a commit's or none.
-  std::vector<Key> lapsed;           // Watches that the server has given up.
+  std::vector<Key> lapsed;           // Watches given up, and relied-on check-outs checked in.
   std::vector<PageObjects> adopted;  // In extents where the session has been granted ids (S7).
   std::vector<ObjectId>
       contested;  // Updates take turns at these, so it should not read them unasked.

@@ -104,12 +104,15 @@ std::optional<Failure> CheckOutTable::obstacle(SessionId session, FileId file) c
   return finding.failure();
 }
 
-Failure CheckOutTable::once_durable(CheckOutNumber number, Failure failure) const {
+bool CheckOutTable::is_durable(CheckOutNumber number) const {
   const CommitNumber durable = visible_.heading().commit;
-  const bool unsure = std::ranges::any_of(recent_changes_, [&](const auto& change) {
+  return std::ranges::none_of(recent_changes_, [&](const auto& change) {
     return change.first > durable && change.second == number;
   });
-  if (!unsure) return failure;
+}
+
+Failure CheckOutTable::once_durable(CheckOutNumber number, Failure failure) const {
+  if (is_durable(number)) return failure;
   return {Cause::conflict, fmt::format("check-out {} is being changed; run this again", number)};
 }
 

@@ -40,6 +40,8 @@ class CheckOutTable {
                                                 const ObjectSet& objects) const;
   // Why it may not drop the file, or check it out.
   [[nodiscard]] std::optional<Failure> obstacle(SessionId session, FileId file) const;
+  // Whether no crash can undo the check-out's last change.
+  [[nodiscard]] bool is_durable(CheckOutNumber number) const;
   // `failure`, which tells of that check-out's fate, or a Conflict if a crash could yet undo that.
   [[nodiscard]] Failure once_durable(CheckOutNumber number, Failure failure) const;
 

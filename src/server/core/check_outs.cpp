@@ -1,6 +1,7 @@
 #include "core/check_outs.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <strake/errors.hpp>
 
 #include "base/codec.hpp"
@@ -13,11 +14,9 @@ CheckOutNumber number_in(const protocol::CheckOutTerms::Change& change) {
   return std::visit([](const auto& any) { return any.number; }, change);
 }
 
-// Whether it takes away the check-out's record of a loss, of which its connection may not know.
-bool leaves_a_mark(const protocol::CheckOutTerms::Change& change, const CheckOutTable& table) {
-  if (const auto* order = std::get_if<protocol::BreakCheckOut>(&change)) return order->forget;
+bool is_sound_check_in(const protocol::CheckOutTerms::Change& change, const CheckOutTable& table) {
   const CheckedOut* ended = table.find(number_in(change));
-  return ended != nullptr && ended->broken_by;
+  return std::holds_alternative<protocol::CheckIn>(change) && ended != nullptr && !ended->broken_by;
 }
 
 // What a check-out covers on each page, be it through a file.
@@ -164,7 +163,7 @@ CheckOuts::CheckOuts(CheckOutTable& table, Store& store, const Sessions& session
 
 void CheckOuts::load(const Page& page) {
   auto found = sound_check_outs(page, space_);
-  forgotten_.load(found);
+  check_ins_.load(found);
   while (!table_.empty()) table_.erase(table_.all().begin()->first);
   for (auto& [slot, check_out] : found) table_.insert(slot, std::move(check_out));
   unreadable_.reset();
@@ -246,7 +245,7 @@ std::optional<Ruling> CheckOuts::rule_on(Transaction& transaction,
   for (const Transaction* writer : partly_logged) {
     if (after && Coverage(*after, space_).meets(*writer)) return Admission::page_awaited;
   }
-  std::vector<Redo> parts{redo_for(*change, after)};
+  std::vector<Redo> parts{redo_for(*change, session.id, after)};
   const Admission admission = store_.admit(parts);
   if (admission == Admission::granted) transaction.parts = std::move(parts);
   return admission;
@@ -258,11 +257,18 @@ void CheckOuts::on_logged(Transaction& transaction, CommitNumber commit) {
     for (const FileId file : own->terms.dropped_files) {
       if (space_.exists(file)) dropped_files_.insert(file);
     }
+    tell_of_check_ins(*sessions_.find(transaction.session), own->terms.relied_on());
   }
   if (own != nullptr && own->terms.change) {
     const CheckOutNumber number = number_in(*own->terms.change);
     const CheckOutSlot slot = table_.slot_for(number);
-    if (leaves_a_mark(*own->terms.change, table_)) forgotten_.add(number);
+    if (leaves_a_mark(*own->terms.change, transaction.session)) {
+      check_ins_.add_mark(number);
+    } else if (is_sound_check_in(*own->terms.change, table_)) {
+      check_ins_.add_unmarked(number);
+    }
+    if (!own->after) takers_.erase(number);
+    if (table_.find(number) == nullptr) takers_[number] = transaction.session;
     if (table_.find(number) != nullptr) table_.erase(slot);
     if (own->after) table_.insert(slot, std::move(*own->after));
     table_.note_change(number, commit);
@@ -271,17 +277,20 @@ void CheckOuts::on_logged(Transaction& transaction, CommitNumber commit) {
   }
 }
 
+// The client then relies on them no more, and so does not need their marks to last.
+void CheckOuts::tell_of_check_ins(Session& session,
+                                  std::span<const CheckOutNumber> relied_on) const {
+  std::vector<protocol::Key> ended;
+  for (const CheckOutNumber number : relied_on) {
+    if (check_ins_.contains(number) && table_.is_durable(number)) ended.push_back(number);
+  }
+  if (!ended.empty()) session.mailbox().post_news({}, std::move(ended));
+}
+
 std::optional<Failure> CheckOuts::unmet(const Session& session,
                                         const protocol::CheckOutTerms& terms) const {
-  for (auto next = terms.required.begin(); next != terms.required.end();) {
-    const CheckOutNumber number = *next++;
+  for (const CheckOutNumber number : terms.strictly_required()) {
     const CheckedOut* found = table_.find(number);
-    if (next != terms.required.end() && *next == number) {
-      ++next;
-      if (!forgotten_.contains(number)) continue;
-      return table_.once_durable(
-          number, {Cause::claim_lost, "a check-out has ended", {}, std::to_string(number)});
-    }
     const bool own = found != nullptr && found->account == session.peer.account;
     if (own && !found->broken_by) continue;
     const std::string fate = own ? "was broken by " + found->broken_by.value_or("")
@@ -292,10 +301,26 @@ std::optional<Failure> CheckOuts::unmet(const Session& session,
                              "it covered",
                              number, fate)});
   }
+  if (auto failure = lost_among(terms.relied_on())) return failure;
   for (const FileId file : terms.dropped_files) {
     if (auto failure = table_.obstacle(session.id, file)) return failure;
   }
   return std::nullopt;
+}
+
+std::optional<Failure> CheckOuts::lost_among(std::span<const CheckOutNumber> relied_on) const {
+  constexpr std::size_t most_named = 1024;
+  std::set<CheckOutNumber> lost;
+  Failure failure{Cause::claim_lost, "a check-out has ended"};
+  for (const CheckOutNumber number : relied_on) {
+    if (table_.find(number) != nullptr || check_ins_.contains(number)) continue;
+    if (!table_.is_durable(number)) return table_.once_durable(number, failure);
+    lost.insert(number);
+    if (lost.size() == most_named) break;
+  }
+  if (lost.empty()) return std::nullopt;
+  failure.holder = fmt::to_string(fmt::join(lost, " "));
+  return failure;
 }
 
 std::optional<Failure> CheckOuts::plan(const Session& session, const protocol::TakeCheckOut& take,
@@ -375,7 +400,14 @@ Failure CheckOuts::no_such(CheckOutNumber number) const {
                            number)});
 }
 
-Redo CheckOuts::redo_for(const protocol::CheckOutTerms::Change& change, const After& after) const {
+bool CheckOuts::leaves_a_mark(const protocol::CheckOutTerms::Change& change,
+                              SessionId session) const {
+  const SessionId* taker = find_in(takers_, number_in(change));
+  return is_sound_check_in(change, table_) && (taker == nullptr || *taker != session);
+}
+
+Redo CheckOuts::redo_for(const protocol::CheckOutTerms::Change& change, SessionId session,
+                         const After& after) const {
   const CheckOutNumber number = number_in(change);
   const CheckOutSlot slot = table_.slot_for(number);
   RedoBuilder redo;
@@ -383,14 +415,14 @@ Redo CheckOuts::redo_for(const protocol::CheckOutTerms::Change& change, const Af
   if (store_.is_damaged(check_out_page)) {  // The table has all that the page has lost.
     redo.clear(check_out_page);
     for (const auto& [other, check_out] : table_.all()) to_put[other] = check_out.get();
-    for (const auto& [other, mark] : forgotten_.marks()) to_put[other] = &mark;
+    for (const auto& [other, mark] : check_ins_.marks()) to_put[other] = &mark;
     to_put.erase(slot);
   } else if (!after) {
     erase_check_out(redo, slot, *table_.find(number));
   }
   if (after) to_put[slot] = &*after;
-  const auto [mark_slot, new_mark] = forgotten_.next_mark(number);
-  if (leaves_a_mark(change, table_)) to_put[mark_slot] = &new_mark;
+  const auto [mark_slot, new_mark] = check_ins_.next_mark(number);
+  if (leaves_a_mark(change, session)) to_put[mark_slot] = &new_mark;
   for (const auto& [place, check_out] : to_put) put_check_out(redo, place, *check_out);
   return redo.finish();
 }

@@ -1,7 +1,7 @@
 #pragma once
+#include "core/check_ins.hpp"
 #include "core/check_out_table.hpp"
 #include "core/claim_table.hpp"
-#include "core/forgotten_check_outs.hpp"
 #include "core/transaction.hpp"
 
 namespace strake::core {
@@ -37,6 +37,8 @@ class CheckOuts {
   [[nodiscard]] bool needs_table(const Transaction& transaction) const;
   [[nodiscard]] std::optional<Failure> unmet(const Session& session,
                                              const protocol::CheckOutTerms& terms) const;
+  [[nodiscard]] std::optional<Failure> lost_among(std::span<const CheckOutNumber> relied_on) const;
+  void tell_of_check_ins(Session& session, std::span<const CheckOutNumber> relied_on) const;
   // These set what the check-out becomes, or say why the change is refused.
   using After = std::optional<CheckedOut>;
   [[nodiscard]] std::optional<Failure> plan(const Session& session,
@@ -49,7 +51,9 @@ class CheckOuts {
                                                 const CheckedOut& wanted) const;
   [[nodiscard]] bool surely_exist(std::span<const FileId> files) const;
   [[nodiscard]] Failure no_such(CheckOutNumber number) const;
-  [[nodiscard]] Redo redo_for(const protocol::CheckOutTerms::Change& change,
+  [[nodiscard]] bool leaves_a_mark(const protocol::CheckOutTerms::Change& change,
+                                   SessionId session) const;
+  [[nodiscard]] Redo redo_for(const protocol::CheckOutTerms::Change& change, SessionId session,
                               const After& after) const;
 
   CheckOutTable& table_;
@@ -60,7 +64,8 @@ class CheckOuts {
   std::optional<std::string> unreadable_;  // Why the page is yet to be loaded.
   PageChecks listing_page_checks_;
   HashSet<FileId> dropped_files_;  // Since the start. The forced catalogue may still list them.
-  ForgottenCheckOuts forgotten_;
+  CheckIns check_ins_;
+  HashMap<CheckOutNumber, SessionId> takers_;  // Of those that were taken since the start.
 };
 
 }  // namespace strake::core

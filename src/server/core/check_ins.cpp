@@ -1,14 +1,15 @@
-#include "core/forgotten_check_outs.hpp"
+#include "core/check_ins.hpp"
 
 namespace strake::core {
 namespace {
 
 constexpr CheckOutSlot first_mark_slot = 1U << 24;
 constexpr std::int64_t most_marks = 4096;
+constexpr std::size_t most_unmarked = 4096;
 
 }  // namespace
 
-void ForgottenCheckOuts::load(std::map<CheckOutSlot, CheckedOut>& stored) {
+void CheckIns::load(std::map<CheckOutSlot, CheckedOut>& stored) {
   const auto first = stored.lower_bound(first_mark_slot);
   *this = {};
   marks_.insert(first, stored.end());
@@ -19,17 +20,24 @@ void ForgottenCheckOuts::load(std::map<CheckOutSlot, CheckedOut>& stored) {
   }
 }
 
-std::pair<CheckOutSlot, CheckedOut> ForgottenCheckOuts::next_mark(CheckOutNumber number) const {
+std::pair<CheckOutSlot, CheckedOut> CheckIns::next_mark(CheckOutNumber number) const {
   using Clock = std::chrono::system_clock;
   return {first_mark_slot + static_cast<CheckOutSlot>(count_ % most_marks),
           {.number = number, .since = Clock::time_point(Clock::duration(count_ + 1))}};
 }
 
-void ForgottenCheckOuts::add(CheckOutNumber number) {
+void CheckIns::add_mark(CheckOutNumber number) {
   const auto [slot, mark] = next_mark(number);
   numbers_.erase(std::exchange(marks_[slot], mark).number);
   numbers_.insert(number);
   ++count_;
+}
+
+void CheckIns::add_unmarked(CheckOutNumber number) {
+  numbers_.insert(unmarked_.emplace_back(number));
+  if (unmarked_.size() <= most_unmarked) return;
+  numbers_.erase(unmarked_.front());
+  unmarked_.pop_front();
 }
 
 }  // namespace strake::core

@@ -1,0 +1,55 @@
+"""A check-out that has gone refuses its connection's saves, unless it was checked in."""
+
+import contextlib
+
+import strake
+from harness import Server, cli, make_objects, read, replace_stored, require, succeed, write
+from operating import serve_instead, stop_with_pages_stored
+
+
+def expect_bens_edit_to_stay(ana, ben, part):
+    with contextlib.suppress(strake.ClaimLost):
+        write(ana, part, b"old draft")
+    assert read(ben, part) == b"Ben", "the old draft has replaced Ben's edit"
+
+
+def test_forgotten_before_a_restore():
+    server = Server()
+    ben, ana = server.connect(), strake.connect(server.account("ana", "read-write"))
+    part, other = make_objects(ben, 2)
+    succeed(server.cli("backup", "backup"))
+    ben.forget_check_out(ana.check_out([part, other]))
+    ana.check_in(ana.check_out(other))
+    succeed(cli("restore", "backup", "restored"))
+    serve_instead(server, "restored")
+    write(ben, part, b"Ben")
+    expect_bens_edit_to_stay(ana, ben, part)
+
+
+def test_given_up_with_its_page():
+    server = Server()
+    ana, ben = (strake.connect(server.account(name, "read-write")) for name in ("ana", "ben"))
+    [part] = make_objects(ana)
+    ana.check_out(part, "bilge pump")
+    stop_with_pages_stored(server)
+    replace_stored(server, b"bilge pump", b"BILGE PUMP")
+    server.start()
+    done = server.cli("lost", "--erase")
+    require(not ben.check_outs(), f"the check-outs to be given up: {done}")
+    write(ben, part, b"Ben")
+    expect_bens_edit_to_stay(ana, ben, part)
+
+
+def test_checked_in_by_another_tool_before_a_backup():
+    def edit(tx):
+        tx.write(part, tx.read(part) + b"+")
+
+    server = Server()
+    db = server.connect()
+    [part] = make_objects(db)
+    server.connect().check_in(db.check_out(part))
+    db.update(edit)
+    succeed(server.cli("backup", "backup"))
+    succeed(cli("restore", "backup", "restored"))
+    serve_instead(server, "restored")
+    db.update(edit)
