@@ -16,10 +16,10 @@ class Client;
 // Threads    One at a time.
 // Failures   It is lost with its session. While a lost Claim lives, a commit on its connection that
 //            would overwrite another's change to one of its objects throws ClaimLost. A later claim
-//            of that object inherits this check, even if the lost Claim is then destroyed, until
-//            that has caused ClaimLost or said false to held(), and the thread that claimed again
-//            or that saves has read the changed object. release() ends its check, for commits that
-//            begin afterwards. Nothing here throws.
+//            of that object inherits this check, even if the lost Claim is then destroyed. Under
+//            that claim, a save passes once the lost one has caused ClaimLost or said false to
+//            held(), and the thread that took it, or that saves, has read the change. release()
+//            ends its check, for commits that begin afterwards. Nothing here throws.
 class Claim {
  public:
   Claim() = default;  // Holds nothing.

@@ -101,8 +101,9 @@ class LateSignals(ServerTest):
         self.assertFalse(lost.held())
         with self.assertRaises(TimeoutError):
             _ = db.claim(self.bolt), merge()
+        db.update(lambda tx: tx.write(self.bolt, b"painted"))
         self.connect().update(lambda tx: tx.write(self.bolt, b"theirs again"))
-        db.update(lambda tx: tx.write(self.bolt, b"unchecked"))
+        self.assertRaises(strake.ClaimLost, db.update, lambda tx: tx.write(self.bolt, b"draft"))
 
     def test_a_claim_keeps_the_check_of_a_lost_one_whose_variable_it_takes(self):
         db, claim = self.lose_claim_to_another()
