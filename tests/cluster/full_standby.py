@@ -6,7 +6,11 @@ import os
 from machines import Cluster
 
 import strake
-from harness import MIB, make_objects, require, small_disk, write
+from harness import MIB, make_objects, require, small_disk, within, write
+
+
+def expect_return(cluster, seconds):
+    assert within(seconds, lambda: cluster.status().get("can_lose_one")), cluster.status()
 
 
 def test_it_returns_once_an_import_is_dropped():
@@ -21,7 +25,7 @@ def test_it_returns_once_an_import_is_dropped():
             batches += 1
     require(small.name not in cluster.status()["in_sync"], "the standby to fill up")
     db.update(lambda tx: tx.drop_file("import"))
-    cluster.await_whole()
+    expect_return(cluster, 45)
 
 
 def test_it_returns_once_revisions_are_dropped():
@@ -34,8 +38,23 @@ def test_it_returns_once_revisions_are_dropped():
         with contextlib.suppress(strake.StorageFull):  # Until the other two go on without it.
             write(db, mesh, os.urandom(8 * MIB))
             db.create_revision(f"issue {count}")
-    require(small.name not in cluster.status()["in_sync"], "the standby to fill up")
+    cluster.await_problem(f"{small.name} is out of sync: its disk is full")
 
     for kept in db.revisions():
         db.drop_revision(kept.revision)
-    cluster.await_whole()
+    expect_return(cluster, 20)
+
+
+def test_as_the_last_it_leaves_no_commit_unanswered():
+    cluster = Cluster()
+    cluster.machines[2].folder = small_disk("200m") / "db"
+    db = cluster.form().connect()
+    cluster.machines[1].stop()
+    file, meshes = db.update(lambda tx: tx.create_file("meshes")), []
+    for _ in range(150):
+        try:
+            meshes.append(db.update(lambda tx: tx.create(file, os.urandom(9_000_000))))
+        except strake.StorageFull:
+            with contextlib.suppress(strake.StorageFull):
+                db.update(lambda tx: [tx.erase(last) for last in meshes[-1:]])
+                del meshes[-1:]

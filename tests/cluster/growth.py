@@ -5,7 +5,20 @@ import signal
 
 from machines import Cluster
 
-from harness import HANG_TIME, MIB, background, make_objects, require, small_disk, within
+from harness import (
+    HANG_TIME,
+    MIB,
+    Server,
+    background,
+    cli,
+    make_objects,
+    replace_stored,
+    require,
+    small_disk,
+    succeed,
+    within,
+)
+from operating import stop_with_pages_stored
 
 
 def test_a_joiner_whose_disk_was_too_small_is_taken_away():
@@ -28,9 +41,7 @@ def test_a_joiner_whose_disk_was_too_small_is_taken_away():
     assert within(HANG_TIME, serves_once_vouched_for), cluster.status()["problems"]
 
 
-def test_replace_goes_on_though_service_stops():
-    cluster = Cluster().form()
-    _, emptied, _ = cluster.roles()
+def replace_as_service_stops(cluster, emptied, timeout):
     emptied.kill()
     emptied.empty()
     cluster.put("part", "saved")
@@ -39,13 +50,49 @@ def test_replace_goes_on_though_service_stops():
 
     words = ["cluster", "replace", emptied.name, emptied.folder, "--address", emptied.address]
     done = []
-    replacing = background(lambda: done.append(cluster.cli(*words)))
+    replacing = background(lambda: done.append(cluster.cli(*words, timeout=timeout)))
     replacing.join(2)
     require(not done, "the command to wait for its admission")
     restarted.kill()
     restarted.start()
     replacing.join()
-    assert done[0].returncode == 0, done[0].stderr
+    return done[0]
+
+
+def test_replace_at_a_new_address_does_not_wait_for_an_operator():
+    cluster = Cluster().form()
+    _, moved, _ = cluster.roles()
+    moved.address = f"{moved.host}:27200"
+    refusal = replace_as_service_stops(cluster, moved, timeout=10 * HANG_TIME)
+    assert "cluster vouch" in refusal.stderr
+    cluster.vouch()
+    moved.enter("replace", moved.name, url=cluster.url)
+    moved.start()
+    cluster.await_whole()
+
+
+def test_replace_goes_on_though_service_stops():
+    cluster = Cluster().form()
+    _, emptied, _ = cluster.roles()
+    succeed(replace_as_service_stops(cluster, emptied, timeout=10))
     emptied.start()
     assert cluster.get("part") == "saved"
     cluster.await_whole()
+
+
+def test_a_joiner_waits_until_a_lost_page_is_given_up():
+    cluster = Cluster()
+    first, joiner, _ = cluster.machines
+    server = Server(folder=first.folder)
+    make_objects(server.connect(), data=b"the keel")
+    stop_with_pages_stored(server)
+    replace_stored(server, b"the keel", b"THE KEEL")
+    cluster.begin()
+    joiner.enter("join", url=cluster.url)
+    joiner.start()
+    assert within(HANG_TIME, lambda: "no member has mended" in first.log())
+    assert joiner.name not in cluster.await_problem("strake lost")["in_sync"]
+    succeed(cluster.cli("lost", "--erase"))
+    cluster.await_status(lambda status: joiner.name in status["in_sync"])
+    joiner.kill()
+    succeed(cli("verify", joiner.folder))

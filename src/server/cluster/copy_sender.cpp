@@ -4,12 +4,16 @@ namespace strake::cluster {
 namespace {
 
 constexpr std::uint64_t most_sent_at_once = 128 * limits::kib;  // Large reads, but an even flow.
+// A copy that is held back fails, so that another sender gets a turn. Each try reads a whole store.
+constexpr Duration least_hold = 10s;
+constexpr int holds_per_check = 4;
 
 }  // namespace
 
-CopySender::CopySender(Parts& parts, Store& store, Name to, std::uint64_t request,
-                       std::function<void(LogPoint)> on_damage, Time now)
+CopySender::CopySender(Parts& parts, Store& store, const PageRepairer& repairer, Name to,
+                       std::uint64_t request, std::function<void(LogPoint)> on_damage, Time now)
     : parts_(parts),
+      repairer_(repairer),
       to_(std::move(to)),
       request_(request),
       sending_(parts.draw_id()),
@@ -29,6 +33,11 @@ void CopySender::on_wanted(const CopyWanted& wanted, Time now) {
 
 void CopySender::pump(Time now) {
   if (!source_) return;
+  if (held_until_ && would_spread_damage(now)) {
+    if (now >= *held_until_) source_.reset();
+    return;
+  }
+  held_until_.reset();
   for (; next_ < written_ + unwritten_.size() && parts_.pace.allowance(now) > 0; ++next_) {
     const StorePiece& piece = unwritten_[next_ - written_];
     parts_.pace.on_sent(piece.bytes.size(), now);
@@ -53,7 +62,11 @@ CopySender::Read CopySender::read(CopySource& source, bool checked) {
 
 void CopySender::on_read(Read read, Time now) {
   reading_ = false;
-  checked_ = read.checked;
+  if (!std::exchange(checked_, read.checked) && checked_ && would_spread_damage(now)) {
+    held_until_ = now + std::max<Duration>(least_hold, holds_per_check * (now - began_));
+    parts_.host.note("a copy of the database for " + to_ +
+                     " waits, since no member has mended a damaged page; see `strake lost`");
+  }
   if (!read.failure.empty()) {
     parts_.host.note("cannot send " + to_ + " a copy of the database: " + read.failure);
     source_.reset();
@@ -61,6 +74,17 @@ void CopySender::on_read(Read read, Time now) {
   if (read.damage) on_damage_(*read.damage);
   if (read.piece) take(std::move(*read.piece));
   pump(now);
+}
+
+// Only a cluster that serves can give a page up, so one that waits for this copy must have it.
+bool CopySender::would_spread_damage(Time now) const {
+  if (source_->pages_are_sound()) return false;
+  const auto is_third = [&](const Report& it) {
+    return it.membership.name != to_ && it.trusted && it.in_sync && !it.disk_is_out();
+  };
+  const bool has_none =
+      parts_.peers[to_].report.role == Role::empty || repairer_.has_asked_in_vain(to_);
+  return parts_.alone() || !parts_.others(now, is_third).empty() || !has_none;
 }
 
 void CopySender::take(StorePiece piece) {

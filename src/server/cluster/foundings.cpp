@@ -28,6 +28,12 @@ auto claim_to_found(const Report* report) {
 
 }  // namespace
 
+bool are_behind_archive(const std::vector<const Report*>& reports) {
+  const auto best = std::ranges::max_element(
+      reports, {}, [](const Report* it) { return std::pair(it->rank, it->behind_archive); });
+  return best != reports.end() && (*best)->behind_archive;
+}
+
 bool may_found(const std::vector<const Report*>& reports, bool vouched) {
   Stage stage = Stage::alone;
   int doubts = 0;
@@ -36,7 +42,8 @@ bool may_found(const std::vector<const Report*>& reports, bool vouched) {
     doubts += report->membership.doubt.empty() ? 0 : 1;
   }
   if (!vouched) return reports.size() == full_cluster && stage == Stage::formed && doubts <= 1;
-  return doubts == 0 && (reports.size() == 1 ? stage == Stage::alone : stage >= Stage::first);
+  return doubts == 0 && !are_behind_archive(reports) &&
+         (reports.size() == 1 ? stage == Stage::alone : stage >= Stage::first);
 }
 
 bool may_found_once_vouched_for(std::vector<const Report*> reports) {

@@ -61,6 +61,8 @@ class Foundings {
 
 // Whether one of these members leads, or could take over if the register worked.
 [[nodiscard]] bool could_lead(const std::vector<const Report*>& reports);
+// Whether even the best of these members' logs lacks something that the archive has.
+[[nodiscard]] bool are_behind_archive(const std::vector<const Report*>& reports);
 // Whether the disks of these members allow a founding among them.
 [[nodiscard]] bool may_found(const std::vector<const Report*>& reports, bool vouched);
 [[nodiscard]] bool may_found_once_vouched_for(std::vector<const Report*> reports);

@@ -94,6 +94,10 @@ void Member::on_lost_commit(const std::string& reason, Time now) {
   state_->advance(now);
 }
 
+void Member::on_archive_read(bool is_ahead, Time now) {
+  if (std::exchange(state_->behind_archive, is_ahead) != is_ahead) state_->advance(now);
+}
+
 void Member::on_timer(Time now) {
   State& state = *state_;
   if (state.follower) state.follower->retry(now);
@@ -138,6 +142,13 @@ Member::Refusal Member::vouch(Time now) {
            " hears no other member, and one is never enough. Start another, or see `strake cluster "
            "force`";
   }
+  std::vector<const Report*> heard{&self};
+  for (const Name& name : parts.others(now, &Report::hears_you))
+    heard.push_back(&parts.peers[name].report);
+  if (are_behind_archive(heard)) {
+    return "the archive has changes that no running member has. Bring another member back, or see "
+           "`strake restore`";
+  }
   state.foundings.vouch();
   state.advance(now);
   return std::nullopt;
@@ -176,6 +187,11 @@ Member::Refusal Member::check_store(std::uint64_t request) {
   check->carry_on();
   std::string flaw = check->verdict().value_or(std::string(still_checking));
   return flaw.empty() ? std::nullopt : Refusal(std::move(flaw));
+}
+
+std::optional<LogOutline> Member::outline() const {
+  OpenStore* open = state_->keeper.open();
+  return open != nullptr ? std::optional(open->store.replica().log().outline()) : std::nullopt;
 }
 
 Status Member::status(Time now) const {

@@ -4,6 +4,7 @@
 
 #include "cluster/host.hpp"
 #include "cluster/settings.hpp"
+#include "store/replica/log_outline.hpp"
 #include "store/store.hpp"
 
 namespace strake::cluster {
@@ -47,6 +48,8 @@ class Member {
   // A Hello, for which may_serve() has said yes, shows a commit that this primary lacks. Nobody
   // serves that log again.
   void on_lost_commit(const std::string& reason, Time now);
+  // Whether the archive has a confirmed change that outline() lacks. That outweighs vouch().
+  void on_archive_read(bool is_ahead, Time now);
 
   // Due at next_timer(), which any event may move.
   void on_timer(Time now);
@@ -68,6 +71,8 @@ class Member {
   static constexpr std::string_view still_checking = "it is still reading its database";
 
   [[nodiscard]] Status status(Time now) const;
+  // Nothing unless its store is open.
+  [[nodiscard]] std::optional<LogOutline> outline() const;
 
  private:
   struct State;

@@ -22,6 +22,7 @@ Member::State::State(const Settings& settings, Membership membership, Disk& disk
 void Member::State::advance(Time now) {
   if (incarnation_ == 0) return;
   if (follower && follower->has_whole_log()) trusted = true;
+  if (!trusted) keeper.heed_witnesses(now);
   foundings.advance(report(now), now);
   if (!leadership) campaign(now);
   if (leadership) rule(now);
@@ -114,6 +115,7 @@ Report Member::State::report(Time now) const {
   };
   if (self.role == Role::standby) {
     self.room = watch.room();
+    self.behind_archive = behind_archive;
     self.data_bytes = watch.data_bytes();
     add(watch.trouble(now));
     if (follower) add(follower->trouble());
@@ -131,6 +133,7 @@ Report Member::State::report(Time now) const {
 void Member::State::announce(Report self, Time now) {
   for (const Address& member : parts.membership.members) {
     self.hears_you = parts.peers.hears(member.name, now);
+    self.your_durable = parts.peers[member.name].durable;
     if (member.name != parts.name()) parts.host.send(member.name, self);
   }
 }

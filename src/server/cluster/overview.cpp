@@ -44,6 +44,9 @@ std::string founding_obstacle(const Status& status, const Heard& heard) {
   std::string text =
       absent.empty() ? "" : fmt::format("{} to return, or ", fmt::join(absent, " and "));
   if (may_found_once_vouched_for(heard)) return text.append(vouch_advice);
+  if (recovering.empty() && are_behind_archive(heard)) {
+    return text + "`strake restore`, since the archive has changes that no running member has";
+  }
   text += force_advice(heard);
   return doubts.empty() ? text : fmt::format("{}. In doubt: {}", text, fmt::join(doubts, ", "));
 }
@@ -98,6 +101,7 @@ MemberStatus status_of(const Parts& parts, const Address& address, const Report&
       .copied_bytes = report.copied_bytes,
       .commit = report.commit,
       .rank = report.rank,
+      .caught_up = heard && report.trusted && report.in_sync,
       .votes = heard && report.seated && report.founding.number >= parts.founding.number,
       .doubt = report.membership.doubt};
   if (leadership != nullptr && name != parts.name())

@@ -44,6 +44,7 @@ void PageRepairer::ask(Time now) {
     std::erase_if(asked_, [&](const auto& entry) {
       return std::ranges::count(wanted.versions, entry.first) == 0;
     });
+    if (wanted.versions.empty()) lacked_.clear();
   }
   if (wanted.versions.empty()) return;
 
@@ -83,6 +84,8 @@ void PageRepairer::on_copies(const Name& from, const PageCopies& copies, Time no
   using Result = PageCopy::Result;
   std::vector<PageCopy> settled;
   for (PageCopy copy : copies.copies) {
+    lacked_.erase({from, copy.version});
+    if (copy.result < Result::not_yet) lacked_.emplace(from, copy.version);
     auto* answers = find_in(asked_, copy.version);
     if (answers == nullptr) continue;
     (*answers)[from] = copy.result;
@@ -97,6 +100,12 @@ void PageRepairer::on_copies(const Name& from, const PageCopies& copies, Time no
     settled.push_back(std::move(copy));
   }
   if (!settled.empty()) take(std::move(settled));
+}
+
+bool PageRepairer::has_asked_in_vain(const Name& member) const {
+  const std::vector<PageVersion> damaged = pages_.damaged();
+  const auto is_lacked = [&](const PageVersion& it) { return lacked_.contains({member, it}); };
+  return !damaged.empty() && std::ranges::all_of(damaged, is_lacked);
 }
 
 void PageRepairer::take(std::vector<PageCopy> copies) {

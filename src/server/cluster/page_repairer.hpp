@@ -17,6 +17,8 @@ class PageRepairer {
   void ask(Time now);
   void on_request(const Name& from, const PagesWanted& wanted, bool trusted);
   void on_copies(const Name& from, const PageCopies& copies, Time now);
+  // Whether that member has said of each damaged page that it has no sound copy.
+  [[nodiscard]] bool has_asked_in_vain(const Name& member) const;
 
  private:
   [[nodiscard]] Names sources(Time now) const;
@@ -29,6 +31,7 @@ class PageRepairer {
   Time next_sweep_ = Time::min();  // For the pages that no reader waits for.
   // What each member has said of those that were last asked for, unless it gave them.
   std::map<PageVersion, std::map<Name, PageCopy::Result>> asked_;
+  std::set<std::pair<Name, PageVersion>> lacked_;
   std::set<Name> reading_for_;
 };
 

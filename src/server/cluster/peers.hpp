@@ -21,12 +21,20 @@ class Peers {
   struct Peer {
     Report report;
     Time heard = Time::min();
+    std::uint64_t durable = 0;  // The most that it has reported.
   };
 
   explicit Peers(const Settings& settings) : settings_(settings) {}
 
   void on_heard(const Name& name, Time now) { peers_[name].heard = now; }
-  void on_report(const Name& name, const Report& report) { peers_[name].report = report; }
+  void on_report(const Name& name, const Report& report) {
+    Peer& peer = peers_[name];
+    peer.report = report;
+    // It has no need to keep what a primary's log lacks.
+    peer.durable = report.trusted && has_open_store(report.role)
+                       ? report.durable
+                       : std::max(peer.durable, report.durable);
+  }
 
   // It belongs to another history, so nothing that it says counts.
   void on_foreign(const Name& name, Time now) {

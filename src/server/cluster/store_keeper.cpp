@@ -10,6 +10,10 @@ constexpr std::string_view unopened = "at its last start, ";
 
 bool is_lasting(const std::string& doubt) { return !doubt.empty() && !doubt.starts_with(unopened); }
 
+void make_lasting(std::string& doubt) {
+  if (doubt.starts_with(unopened)) doubt.erase(0, unopened.size());
+}
+
 }  // namespace
 
 void StoreKeeper::advance(Time now) {
@@ -19,17 +23,12 @@ void StoreKeeper::advance(Time now) {
     phase_ = Phase::closing;
     parts_.host.close_store();
   }
-  if (phase_ == Phase::mending && !closed_repairer_->busy()) {
-    phase_ = closed_repairer_->has_mended() ? Phase::to_open : Phase::absent;
-    closed_repairer_.reset();
-  }
+  if (phase_ == Phase::mending) end_mending_if_over(now);
   if (phase_ == Phase::absent && copy_) {
-    std::string& doubt = parts_.membership.doubt;
-    if (copy_->stage() == CopyReceiver::Stage::writing && doubt.starts_with(unopened)) {
-      doubt.erase(0, unopened.size());
-    }
+    if (copy_->stage() == CopyReceiver::Stage::writing) make_lasting(parts_.membership.doubt);
     if (parts_.is_saved()) copy_->write();
-    if (copy_->stage() == CopyReceiver::Stage::complete) phase_ = Phase::to_open;
+    copied_ = copy_->stage() == CopyReceiver::Stage::complete;
+    if (copied_) phase_ = Phase::to_open;
   }
   if (phase_ == Phase::to_open && parts_.is_saved()) {
     copy_.reset();
@@ -114,7 +113,8 @@ void StoreKeeper::on_copy_wanted(const Name& from, const CopyWanted& wanted, boo
     open_->senders.erase(from);
     const auto on_damage = std::bind_front(&LogRepairer::on_damage, &open_->log_repairer);
     sender = &open_->senders
-                  .try_emplace(from, parts_, open_->store, from, wanted.request, on_damage, now)
+                  .try_emplace(from, parts_, open_->store, open_->repairer, from, wanted.request,
+                               on_damage, now)
                   .first->second;
   }
   sender->on_wanted(wanted, now);
@@ -135,6 +135,9 @@ bool StoreKeeper::on_opened(Store& store) {
   failed_source_.clear();
   lacked_room_ = false;
   open_.emplace(parts_, disk_, store);
+  // The sender's disk may have failed since its check.
+  if (std::exchange(copied_, false))
+    open_->check.emplace(parts_, store, open_->log_repairer, 0).carry_on();
   return store.replica().log().progress().forced.address >= last_forced_.address;
 }
 
@@ -150,21 +153,46 @@ void StoreKeeper::on_no_store(const std::exception_ptr& error) {
     doubt(copied_folder_doubt);
     phase_ = Phase::to_open;
   } catch (const DamagedLog& damage) {
-    if (std::exchange(how_.may_lose_end, true)) {
-      phase_ = Phase::mending;
-      closed_repairer_.emplace(parts_, disk_, nullptr).on_damage(damage.point());
-    } else {
-      doubt(damage.what());
-      phase_ = Phase::to_open;
-    }
+    if (!how_.may_lose_end) doubt_until_opened(damage.what());
+    phase_ = Phase::mending;
+    closed_repairer_.emplace(parts_, disk_, nullptr).on_damage(damage.point());
   } catch (const Corrupt& damage) {
     doubt_until_opened(damage.what());
   }
 }
 
+// Giving up the log's end leaves a doubt that only a primary ends, and two doubts allow none. So
+// that waits for as long as it might be avoided, unless another member has caught up.
+bool StoreKeeper::should_keep_end(Time now) const {
+  const auto has_no_log = [](const Report& it) {
+    return it.trouble == Trouble::log_damaged || it.role == Role::empty || it.role == Role::copying;
+  };
+  return parts_.others(now, &Report::trusted).empty() &&
+         parts_.others(now, has_no_log).size() + 1 < parts_.membership.members.size();
+}
+
+void StoreKeeper::end_mending_if_over(Time now) {
+  if (closed_repairer_->busy() && (how_.may_lose_end || should_keep_end(now))) return;
+  phase_ = Phase::to_open;
+  if (!closed_repairer_->has_mended()) {
+    make_lasting(parts_.membership.doubt);
+    if (std::exchange(how_.may_lose_end, true)) phase_ = Phase::absent;
+  }
+  closed_repairer_.reset();
+}
+
 void StoreKeeper::doubt(std::string_view reason) {
   parts_.membership.doubt = reason.substr(0, most_doubt_bytes);
   parts_.host.note("this disk is in doubt until it has caught up: " + parts_.membership.doubt);
+}
+
+void StoreKeeper::heed_witnesses(Time now) {
+  if (!open_ || !parts_.membership.doubt.empty()) return;
+  const std::uint64_t end = open_->store.replica().log().progress().appended.address;
+  const Names witnesses =
+      parts_.others(now, [&](const Report& it) { return it.your_durable > end; });
+  if (!witnesses.empty())
+    doubt("its disk is older than when " + witnesses.front() + " last heard it");
 }
 
 void StoreKeeper::doubt_until_opened(const std::string& reason) {
@@ -192,6 +220,7 @@ void StoreKeeper::describe(Report& report) const {
     report.role = Role::standby;
     report.rank = progress.rank();
     report.commit = progress.commit;
+    report.durable = progress.durable.address;
     report.halted = replica.log().halted();
     report.needs_log_from = replica.recorded_durable();
     if (foreign()) report.trouble = Trouble::other_history;

@@ -38,7 +38,7 @@ struct OpenStore {
 //
 // 1. It is closed, and a copy is written, only while no job is running.
 // 2. Where one server would refuse to start, a doubt is saved before anything on the disk changes.
-//    If nothing has changed, it ends once the store opens as that server's would.
+//    If nothing has been given up, it ends once the store opens as that server's would.
 // 3. Its files are given up only for a copy that a trusted member in sync has checked.
 class StoreKeeper {
  public:
@@ -48,6 +48,8 @@ class StoreKeeper {
   void advance(Time now);
   // Also keeps the log that other members lack, since any may come to lead.
   void heartbeat(Time now);
+  // Doubts a log that is shorter than another member has known it.
+  void heed_witnesses(Time now);
   // Nobody else may use the store from now on.
   void release();
   // Whether the log cannot bring this member up to date. `primary` leads, and is asked last.
@@ -80,6 +82,8 @@ class StoreKeeper {
 
   void doubt(std::string_view reason);
   void doubt_until_opened(const std::string& reason);
+  [[nodiscard]] bool should_keep_end(Time now) const;
+  void end_mending_if_over(Time now);
   void end_copy_if_failed(Time now);
 
   Parts& parts_;
@@ -94,6 +98,7 @@ class StoreKeeper {
   Name failed_source_;
   Time next_copy_ = Time::min();
   bool lacked_room_ = false;  // For the last copy.
+  bool copied_ = false;       // Since it was last open.
   // When it was last open:
   std::uint64_t last_needed_ = 0;
   LogPoint last_forced_;

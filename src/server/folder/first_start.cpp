@@ -6,11 +6,14 @@
 #include <unistd.h>
 
 #include "base/time.hpp"
+#include "files/private_file.hpp"
 
 namespace strake {
 namespace {
 
 constexpr Duration grant_lasts = std::chrono::minutes(10);
+constexpr Duration clocks_may_differ = std::chrono::minutes(10);
+constexpr const char* outstanding_file = "first-start";
 
 struct Granted {
   FirstStart start;
@@ -24,6 +27,7 @@ std::string grant_name(const MemberFile& member) {
 }  // namespace
 
 void grant_first_start(const Directory& folder, const MemberFile& member, FirstStart start) {
+  replace_file(folder, outstanding_file, "");
   const Granted content{start, LeaseClock::now() + grant_lasts};
   const std::string name = grant_name(member);
   const Descriptor grant(shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR));
@@ -35,16 +39,26 @@ void grant_first_start(const Directory& folder, const MemberFile& member, FirstS
   }
 }
 
-std::optional<FirstStart> take_first_start(const MemberFile& member) {
+std::optional<FirstStart> take_first_start(const Directory& folder, const MemberFile& member) {
   const std::string name = grant_name(member);
   const Descriptor grant(shm_open(name.c_str(), O_RDONLY | O_NONBLOCK, 0));
   struct stat owner{};
   Granted content;
-  const bool granted = grant && fstat(grant.get(), &owner) == 0 && shm_unlink(name.c_str()) == 0 &&
-                       owner.st_uid == geteuid() &&
+  if (!grant || fstat(grant.get(), &owner) != 0 || shm_unlink(name.c_str()) != 0)
+    return std::nullopt;
+  if (folder.remove(outstanding_file)) folder.force();
+  const bool granted = owner.st_uid == geteuid() &&
                        read(grant.get(), &content, sizeof content) == sizeof content &&
                        LeaseClock::now() < content.until;
   return granted ? std::optional(content.start) : std::nullopt;
+}
+
+// The generation is no earlier than the grant, by the clock of the machine that made both.
+Duration first_start_outstanding(const Directory& folder, const MemberFile& member) {
+  if (member.membership.founding > 0 || !folder.contains(outstanding_file)) return {};
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() -
+                       std::chrono::milliseconds(member.generation);
+  return std::clamp(grant_lasts + clocks_may_differ - age, Duration(), grant_lasts);
 }
 
 }  // namespace strake

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "store/pairing.hpp"
+#include "store/replica/log_outline.hpp"
 #include "store/store_state.hpp"
 #include "store/verify_pages.hpp"
 
@@ -115,6 +116,14 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
     report_no_room(disk, state_folder);
   }
   if (!paired) pair_anew(disk);
+}
+
+LogOutline outline_of_log(Disk& disk) {
+  ClosedStore store(disk);
+  replay_all(disk, store.root, store.segments, store.checkpoints, store.contents);
+  Ledger& ledger = store.contents.ledger;
+  return {ledger.epochs(), ledger.accounts().at(std::numeric_limits<CommitNumber>::max()),
+          store.contents.last_commit()};
 }
 
 CommitNumber Store::verify(Disk& disk, const OnProgress& progress, std::size_t threads) {

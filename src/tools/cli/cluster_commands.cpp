@@ -22,6 +22,17 @@ cluster::Status await_primary(const server::Contact& contact, Duration patience,
   });
 }
 
+server::Overview ask_while(const server::Contact& contact, const cluster::Address& member,
+                           const server::Greeting::Request& request, std::string_view excuse) {
+  for (;; std::this_thread::sleep_for(200ms)) {
+    try {
+      return contact.ask(member, request);
+    } catch (const Unavailable& error) {
+      if (!std::string_view(error.what()).ends_with(excuse)) throw;
+    }
+  }
+}
+
 void cluster_status(const server::Contact& contact, bool as_json) {
   const std::vector<server::Overview> overviews = contact.survey();
   auto status = server::to_json(overviews.front().status);
@@ -61,7 +72,10 @@ void vouch(const server::Contact& contact) {
     for (const cluster::MemberStatus& member : overview.status.members) {
       if (member.address.name != overview.name) continue;
       // One that has only just started refuses until it hears the others.
-      const auto ask = [&] { return contact.ask(member.address, server::Vouch{}).name; };
+      const auto ask = [&] {
+        return ask_while(contact, member.address, server::Vouch{}, server::still_reading_archive)
+            .name;
+      };
       vouched.push_back(retry_for(overviews.size() > 1 ? 3s : 0s, ask));
     }
   }

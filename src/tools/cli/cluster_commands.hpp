@@ -17,19 +17,24 @@ void vouch(const server::Contact& contact);
 cluster::Status await_primary(const server::Contact& contact, Duration patience,
                               const std::function<bool(const cluster::Status&)>& is_done = nullptr);
 
+// Repeats the request for as long as the member refuses it with those words.
+server::Overview ask_while(const server::Contact& contact, const cluster::Address& member,
+                           const server::Greeting::Request& request, std::string_view excuse);
+
 [[noreturn]] void report_no_member(const std::string& name);
 
 [[noreturn]] void report_no_effect();
 
-// Repeats `attempt` for as long as it throws Unavailable.
+// Repeats `attempt` for as long as it throws Unavailable, unless that `is_hopeless`.
 template <class Attempt>
-auto retry_for(Duration patience, const Attempt& attempt) {
+auto retry_for(Duration patience, const Attempt& attempt,
+               const std::function<bool()>& is_hopeless = nullptr) {
   for (const Time deadline = LeaseClock::now() + patience;;
        std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
     try {
       return attempt();
     } catch (const Unavailable&) {
-      if (LeaseClock::now() > deadline) throw;
+      if (LeaseClock::now() > deadline || (is_hopeless && is_hopeless())) throw;
     }
   }
 }

@@ -13,6 +13,7 @@
 #include "folder/generation.hpp"
 #include "folder/kinds.hpp"
 #include "net/crypto.hpp"
+#include "runtime/cluster/archive_lookout.hpp"
 #include "runtime/cluster/overview.hpp"
 #include "runtime/listener.hpp"
 #include "store/replica/replica.hpp"
@@ -26,6 +27,7 @@ using server::Contact;
 using server::serving_primary;
 
 constexpr Duration time_to_answer = 10s;
+constexpr Duration time_to_be_heard = 2s;
 constexpr Duration time_to_take_over = 10s;
 constexpr Duration time_to_retire = 60s;
 constexpr std::size_t verifying_threads = 8;
@@ -100,26 +102,38 @@ bool has_lost_quorum(const cluster::Status& status) {
              2;
 }
 
+// Whether members that have finished starting can go on only with an operator's help.
+bool awaits_operator(const cluster::Status& status) {
+  return has_lost_quorum(status) && status.waiting_for.find("`strake ") != std::string::npos &&
+         std::ranges::count(status.members, cluster::Role::recovering,
+                            &cluster::MemberStatus::role) == 0;
+}
+
 // Has the primary add `self`, and waits until that is on its disk. But there may be no primary
-// until the replaced member is back. Then `self` becomes the member that is listed at its address.
+// until the replaced member is back. Then `self` becomes the member that is listed at its address,
+// if another has caught up and so may give it the keys.
 server::Invitation await_admission(const Contact& contact, cluster::Address& self,
                                    const std::string& replaced) {
   bool asked = false;
-  return retry_for(contact.timeout(), [&] {
+  Time stuck_since = never;
+  const auto attempt = [&] {
     const server::Overview overview = contact.survey().front();
-    const std::vector<cluster::Address> members = members_in(overview.status);
-    auto giver = serving_primary(overview.status);
+    const cluster::Status& status = overview.status;
+    const std::vector<cluster::Address> members = members_in(status);
+    stuck_since = awaits_operator(status) ? std::min(stuck_since, LeaseClock::now()) : never;
+    auto giver = serving_primary(status);
     cluster::Address admitted = self;
     if (!giver) {
       const auto place =
           std::ranges::find(members, self.for_clients, &cluster::Address::for_clients);
-      const auto informant = std::ranges::find(members, overview.name, &cluster::Address::name);
-      if (replaced.empty() || place == members.end() || informant == members.end() ||
-          (asked && !has_lost_quorum(overview.status))) {
-        throw Unavailable(server::obstacle_in(overview.status));
+      const auto current = std::ranges::max_element(status.members, {}, [&](const auto& it) {
+        return std::pair(it.caught_up, it.address.name == overview.name);
+      });
+      if (replaced.empty() || place == members.end() || (asked && !has_lost_quorum(status))) {
+        throw Unavailable(server::obstacle_in(status));
       }
       admitted = *place;
-      giver = *informant;
+      giver = current->address;
     } else if (std::ranges::count(members, self) == 0) {
       asked = true;
       std::ignore = contact.ask(*giver, server::AddMember{self, replaced});
@@ -128,7 +142,9 @@ server::Invitation await_admission(const Contact& contact, cluster::Address& sel
     if (std::ranges::count(invitation.sender.membership.members, admitted) == 0) report_no_effect();
     self = admitted;
     return invitation;
-  });
+  };
+  return retry_for(contact.timeout(), attempt,
+                   [&] { return LeaseClock::now() - time_to_be_heard > stuck_since; });
 }
 
 void require_no_data(const fs::path& path) {
@@ -184,6 +200,11 @@ void require_best_copy(const Folder& folder, const std::vector<server::Overview>
                       member.address.name));
     }
   }
+  const std::uint64_t history = MemberFile::read(folder.directory()).membership.history;
+  if (const auto lack = server::lack_shown_by_archive({}, folder, history, outline_of_log(disk))) {
+    throw Misuse(
+        *lack + ", so force another member or see `strake restore`. To give that up, add --anyway");
+  }
 }
 
 bool has_lost_member_file(const Folder& folder) {
@@ -204,19 +225,15 @@ bool has_lost_member_file(const Folder& folder) {
 
 // It serves meanwhile.
 void require_sound_store(const Contact& contact, const cluster::Address& member) {
-  for (const server::CheckStore request{net::random_number()};;
-       std::this_thread::sleep_for(200ms)) {
-    try {
-      std::ignore = contact.ask(member, request);
-      return;
-    } catch (const Unavailable& error) {
-      if (std::string_view(error.what()).ends_with(cluster::Member::still_checking)) continue;
-      throw Unavailable(
-          fmt::format("nothing was stopped, since the folder that would stay did not pass its "
-                      "check ({}). Try again, or switch over and dissolve onto another member. For "
-                      "a page that none of them has, see `strake lost`",
-                      error.what()));
-    }
+  try {
+    ask_while(contact, member, server::CheckStore{net::random_number()},
+              cluster::Member::still_checking);
+  } catch (const Unavailable& error) {
+    throw Unavailable(
+        fmt::format("nothing was stopped, since the folder that would stay did not pass its "
+                    "check ({}). Try again, or switch over and dissolve onto another member. For "
+                    "a page that none of them has, see `strake lost`",
+                    error.what()));
   }
 }
 

@@ -28,6 +28,24 @@ TEST_F(BestCopy, LA13IsNotADeposedPrimarysThoughThatHasMoreCommits) {
   EXPECT_THAT(a.status().waiting_for, testing::HasSubstr("force` on c"));
 }
 
+TEST_F(BestCopy, KA8IsNotADiskThatARunningMemberHasKnownNewer) {
+  DiskImage old = b.image();
+  cut_register(c);
+  intercept<cluster::Append>(a, c, [](const auto& /*append*/) { return Fate::lose; });
+  write(p, "confirmed");
+  pass(200ms);
+  a.stop(Crash::power_loss);
+  restart_on(b, std::move(old));
+  heal();
+  pass(2s);
+  EXPECT_THAT(b.vouch(), testing::Optional(testing::HasSubstr("older than when c last heard it")));
+  for (Node* node : {&b, &c}) {
+    EXPECT_THAT(node->status().waiting_for, testing::Not(testing::HasSubstr("vouch")));
+  }
+  expect_recovery();
+  EXPECT_EQ(truth(p), "confirmed");
+}
+
 TEST_F(BestCopy, LD5IsTakenByAFullStandbyOnceItFits) {
   c.disk().set_capacity(c.disk().used_bytes("pages") + 256 * limits::kib, "pages");
   Actor& user = client();

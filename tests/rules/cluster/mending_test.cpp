@@ -48,6 +48,22 @@ TEST_F(RottedPages, AreMendedFromTheOneStandbyThatHasThem) {
   EXPECT_EQ(truth(p), "1");
 }
 
+TEST_F(RottedPages, ThatCannotBeRewrittenDoNotStopThePrimary) {
+  bool failed = false;
+  intercept<cluster::PageCopies>(b, a, [&](const auto& /*copies*/) {
+    a.before_disk = [&](const SimDisk::Operation& operation) {
+      return operation.kind == SimDisk::Operation::Kind::write &&
+             operation.name == "pages/images" && !std::exchange(failed, true);
+    };
+    return Fate::pass;
+  });
+  intercept<cluster::PageCopies>(c, a, [](const auto& /*copies*/) { return Fate::lose; });
+  EXPECT_EQ(truth(p), "1");
+  EXPECT_TRUE(failed);
+  EXPECT_TRUE(serves(a));
+  expect_recovery();
+}
+
 TEST_F(RottedPages, AreOnlyUnavailableWhileNoOtherMemberAnswers) {
   for (const Node* from : {&b, &c}) {
     intercept<cluster::PageCopies>(*from, a, [](const auto& /*copies*/) { return Fate::lose; });
@@ -62,11 +78,6 @@ TEST_F(RottedPages, AreOnlyUnavailableWhileNoOtherMemberAnswers) {
 class UnnoticedRot : public ClusterStage {
  protected:
   UnnoticedRot() : ClusterStage(holding_little_log()) {}
-  static ServerOptions holding_little_log() {
-    ServerOptions options;
-    options.store.held_log_bytes = 256 * limits::kib;
-    return options;
-  }
   void rot_and_replace_the_others(const std::string& file) {
     pass(10s);
     b.stop(Crash::kill);
@@ -120,7 +131,7 @@ TEST_F(UnnoticedRot, IsFoundByEachMembersScrubAndMendedFromTheOthers) {
   EXPECT_EQ(truth(p), "1");
 }
 
-// `c` has restarted and is behind, so it is not trusted, and `a` never answers.
+// `c` has restarted and is behind, so it is not trusted, and `a` never gives that page.
 TEST_F(UnnoticedRot, IsRepairedFromTheStoreThatACopyIsAboutToReplace) {
   const ObjectId cold = client().db.update(
       [](Transaction& txn) { return txn.create(txn.create_file("cold"), bytes_of("1")); });
@@ -134,7 +145,10 @@ TEST_F(UnnoticedRot, IsRepairedFromTheStoreThatACopyIsAboutToReplace) {
   b.stop(Crash::kill);
   std::ranges::fill(b.disk().contents("pages/images"), std::byte{1});
   for (const Node* to : {&b, &c}) {
-    intercept<cluster::PageCopies>(a, *to, [](const auto& /*copies*/) { return Fate::lose; });
+    intercept<cluster::PageCopies>(a, *to, [&](const cluster::PageCopies& sent) {
+      const auto is_cold = [&](const PageCopy& copy) { return copy.version.page == page_of(cold); };
+      return std::ranges::any_of(sent.copies, is_cold) ? Fate::lose : Fate::pass;
+    });
   }
   intercept<cluster::Copy>(a, c, [](const auto& /*copy*/) { return Fate::lose; });
   b.start();
@@ -275,6 +289,30 @@ TEST_F(RottedLog, KB13AtItsEndIsNoticedThoughItsMarkCouldNotBeRenamed) {
   c.start();
   pass(1s);
   EXPECT_THAT(b.vouch(), testing::Optional(testing::HasSubstr("in doubt")));
+}
+
+TEST_F(RottedLog, MA4OfTwoMembersIsMendedByTheThirdAfterAPowerCut) {
+  std::vector<std::uint64_t> addresses;
+  for (const char* value : {"1", "2", "3", "4"}) {
+    addresses.push_back(log_of(a).forced.address);
+    write(p, value);
+  }
+  for (Node& node : members()) {
+    stall_disk(
+        node, [](const SimDisk::Operation& operation) { return operation.name == "pages/images"; });
+  }
+  pass(1100ms);  // Their marks move.
+  stop_all();
+  heal();
+  rot(b, addresses[0]);
+  rot(c, addresses[2]);
+  b.start();
+  c.start();
+  pass(20s);
+  a.start();
+  ASSERT_TRUE(soon([&] { return cluster.whole(); }, 10s));
+  EXPECT_EQ(truth(p), "4");
+  for (const Node* node : {&b, &c}) EXPECT_GT(notes(*node, "log mended"), 0);
 }
 
 TEST_F(RottedLog, AtItsEndIsSentAgain) {

@@ -22,6 +22,11 @@ class ClusterStage : public testing::Test {
   using Trouble = cluster::Trouble;
 
   explicit ClusterStage(ServerOptions options = {});
+  static ServerOptions holding_little_log() {
+    ServerOptions options;
+    options.store.held_log_bytes = 256 * limits::kib;
+    return options;
+  }
 
   void pass(Duration span) { scheduler.sleep(span); }
   bool soon(const std::function<bool()>& holds, Duration limit = 5s) {

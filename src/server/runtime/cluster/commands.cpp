@@ -5,6 +5,7 @@
 #include "net/crypto.hpp"
 #include "runtime/cluster/contact.hpp"
 #include "runtime/cluster/member_host.hpp"
+#include "runtime/cluster/overview.hpp"
 
 namespace strake::server {
 namespace {
@@ -102,8 +103,28 @@ std::optional<protocol::Failure> MemberHost::refusal_of(const Greeting& greeting
                            "that needs the URL of one of this cluster's administrators"};
 }
 
+cluster::Member::Refusal MemberHost::vouch(Time now) {
+  if (now < granted_elsewhere_until_) {
+    return fmt::format(
+        "this folder has never been served, so the machine that made it a member may start it for "
+        "another {} s. Start it there, or repeat this then",
+        std::chrono::ceil<std::chrono::seconds>(granted_elsewhere_until_ - now).count());
+  }
+  consult_archive(member_->status(now), now);
+  if (lookout_.is_awaited(now)) return std::string(still_reading_archive);
+  return member_->vouch(now);
+}
+
 cluster::Member::Refusal MemberHost::carry_out(const Greeting::Request& request, Time now) {
-  if (std::holds_alternative<Vouch>(request)) return member_->vouch(now);
+  if (std::holds_alternative<Vouch>(request)) return vouch(now);
+  if (std::holds_alternative<AskInvitation>(request)) {
+    const auto is_current = [&](const cluster::MemberStatus& member) {
+      return member.address == self_ && member.caught_up;
+    };
+    const cluster::Status seen = member_->status(now);
+    if (std::ranges::none_of(seen.members, is_current))
+      return "it has not caught up, so it gives out no keys; " + obstacle_in(seen);
+  }
   if (const auto* switching = std::get_if<SwitchOver>(&request)) {
     return member_->switch_over(switching->successor, now);
   }

@@ -45,6 +45,8 @@ using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, Arch
 struct AskOverview {};
 struct AskInvitation {};
 struct Vouch {};
+// Vouch is refused with this for a few seconds at most.
+inline constexpr std::string_view still_reading_archive = "it is still reading the archive";
 // From a member that was given this account, and may have missed its revocation.
 struct ConfirmAccount {};
 

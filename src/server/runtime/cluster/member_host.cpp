@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <nlohmann/json.hpp>
 
+#include "cluster/peers.hpp"
 #include "folder/first_start.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
@@ -78,7 +79,9 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
 void MemberHost::start(std::string metrics_address) {
   const MutexLock lock(mutex_);
   metrics_address_ = std::move(metrics_address);
-  first_start_ = take_first_start(file_);
+  const Directory& folder = resources_.folder.directory();
+  first_start_ = take_first_start(folder, file_);
+  granted_elsewhere_until_ = LeaseClock::now() + first_start_outstanding(folder, file_);
   quiet_until_ = LeaseClock::now() + usual_takeover;
   set_members(file_.membership.members);
   set_timer();
@@ -313,6 +316,7 @@ void MemberHost::look_round(Time now) {
     lost_commit_.reset();
   }
   cluster::Status status = status_at(now);
+  consult_archive(status, now);
   use_first_start(status, now);
   direct_clients(status, now);
   judge_reach(now);
@@ -332,6 +336,19 @@ void MemberHost::use_first_start(const cluster::Status& status, Time now) {
   if (std::exchange(first_start_, {}) != state || file().membership.stage != cluster::Stage::alone)
     return;
   if (const auto refusal = member_->vouch(now)) spdlog::warn("{}", *refusal);
+}
+
+// Only while no log grows.
+void MemberHost::consult_archive(const cluster::Status& status, Time now) {
+  if (serving_primary(status) || !has_open_store(status.role)) {
+    lookout_.forget();
+    return member_->on_archive_read(false, now);
+  }
+  if (const auto lacks = lookout_.take_verdict()) member_->on_archive_read(*lacks, now);
+  if (auto log = lookout_.is_due(now) ? member_->outline() : std::nullopt) {
+    lookout_.begin(resources_.options.archive, resources_.folder, file().membership.history,
+                   *std::move(log), now);
+  }
 }
 
 void MemberHost::direct_clients(const cluster::Status& status, Time now) {

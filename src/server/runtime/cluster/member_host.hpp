@@ -2,6 +2,7 @@
 #include "base/mutex.hpp"
 #include "etcd/keeper.hpp"
 #include "folder/first_start.hpp"
+#include "runtime/cluster/archive_lookout.hpp"
 #include "runtime/cluster/links.hpp"
 #include "runtime/cluster/member_port.hpp"
 #include "runtime/cluster/store_host.hpp"
@@ -70,6 +71,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   [[nodiscard]] cluster::Status status_at(Time now);
   void look_round(Time now);
   void use_first_start(const cluster::Status& status, Time now);
+  void consult_archive(const cluster::Status& status, Time now);
   void direct_clients(const cluster::Status& status, Time now);
   void judge_reach(Time now);
   void log_obstacle(const cluster::Status& status, Time now);
@@ -82,6 +84,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void on_command(const Greeting& greeting, const MemberPort::Reply& reply);
   [[nodiscard]] std::optional<protocol::Failure> refusal_of(const Greeting& greeting);
   [[nodiscard]] std::optional<protocol::Failure> doubt_about(const Greeting& greeting) const;
+  [[nodiscard]] cluster::Member::Refusal vouch(Time now);
   [[nodiscard]] cluster::Member::Refusal carry_out(const Greeting::Request& request, Time now);
 
   // These two are for any thread.
@@ -112,10 +115,12 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   etcd::Keeper keeper_;
   std::unique_ptr<cluster::Member> member_;
   bool dissolved_ = false;
+  Time granted_elsewhere_until_;
   std::optional<FirstStart> first_start_;  // Until its store has first been opened.
   bool serving_ = false;                   // With the store as last opened.
   std::map<cluster::Name, Heard> heard_;
   std::optional<std::string> lost_commit_;  // Found since the store was opened.
+  ArchiveLookout lookout_;
   bool unreachable_ = false;
   std::string rejection_;
   std::string logged_obstacle_;

@@ -157,6 +157,9 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry, bool& outa
 
 void PageBuilder::report_damaged_log(const Recipe& recipe) {
   if (!recipe.start) return;  // It is the image that could not be read.
+  // A member mends the log that it has any other use for.
+  if (rescue_)
+    throw SnapshotExpired("this member's log of an old version is damaged. Run the view again");
   log_.report_damage(std::ranges::find_if(recipe.changes, &Change::only_in_log)->place);
 }
 

@@ -224,7 +224,12 @@ Progress PageFile::write(Stream stream, std::span<const Image> images, Slabs::In
       lacked_room_ = true;
       return Progress::no_room;
     }
-    images = images.subspan(append(*room, images, written));
+    try {
+      images = images.subspan(append(*room, images, written));
+    } catch (const DiskError&) {
+      slabs_.give_back(stream, *room);
+      throw;
+    }
     slabs_.give_back(stream, *room);
   }
   return Progress::some;

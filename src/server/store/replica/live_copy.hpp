@@ -22,6 +22,7 @@ class LiveCopy final : public CopySource {
       : parts_(parts), piece_bytes_(round_up(piece_bytes)) {}
 
   [[nodiscard]] bool check_some() override { return check_.step(); }
+  [[nodiscard]] bool pages_are_sound() const override { return check_.pages_are_sound(); }
   [[nodiscard]] std::string unmended() const override { return check_.unmended(); }
   [[nodiscard]] StorePiece next() override;
 

@@ -1,6 +1,25 @@
 #include "store/replica/page_rescue.hpp"
 
 namespace strake::storage {
+namespace {
+
+// It goes round from the last of each kind that was added.
+void add_damaged(const PageIndex& index, std::vector<PageVersion>& versions, std::size_t most,
+                 PageId& last, PageVersion& last_kept) {
+  for (std::set<PageId> listed; versions.size() < most;) {
+    const auto page = index.damage().next_after(last);
+    if (!page || !listed.insert(*page).second) break;
+    last = *page;
+    versions.push_back({*page, index.head(*page).newest});
+  }
+  for (std::set<PageVersion> listed; versions.size() < most;) {
+    const auto kept = index.damage().next_kept_after(last_kept);
+    if (!kept || !listed.insert(*kept).second) break;
+    last_kept = versions.emplace_back(*kept);
+  }
+}
+
+}  // namespace
 
 PageRescue::PageRescue(const ReplicaParts& parts) : parts_(parts) {
   parts.contents.builder.rescue_with([this](const PageVersion& version) {
@@ -11,18 +30,17 @@ PageRescue::PageRescue(const ReplicaParts& parts) : parts_(parts) {
 
 std::vector<PageVersion> PageRescue::wanted(std::size_t most, bool only_awaited) {
   std::vector<PageVersion> versions = awaited_.wanted(most);
-  PageIndex& index = parts_.contents.index;
-  for (std::set<PageId> listed; !only_awaited && versions.size() < most;) {
-    const auto page = index.damage().next_after(last_listed_);
-    if (!page || !listed.insert(*page).second) break;
-    last_listed_ = *page;
-    versions.push_back({*page, index.head(*page).newest});
-  }
-  for (std::set<PageVersion> listed; !only_awaited && versions.size() < most;) {
-    const auto kept = index.damage().next_kept_after(last_kept_listed_);
-    if (!kept || !listed.insert(*kept).second) break;
-    last_kept_listed_ = versions.emplace_back(*kept);
-  }
+  if (!only_awaited)
+    add_damaged(parts_.contents.index, versions, most, last_listed_, last_kept_listed_);
+  return versions;
+}
+
+std::vector<PageVersion> PageRescue::damaged() const {
+  const PageIndex& index = parts_.contents.index;
+  std::vector<PageVersion> versions;
+  PageId page = 0;
+  PageVersion kept;
+  add_damaged(index, versions, std::numeric_limits<std::size_t>::max(), page, kept);
   return versions;
 }
 
@@ -48,11 +66,15 @@ void PageRescue::take(const PageCopy& copy) {
     PageIndex& index = parts_.contents.index;
     const std::array images{Image{copy.version.page, copy.version.commit, copy.page}};
     index.remember(images.front());
-    // Without room the page stays listed as damaged, and is asked for again.
-    std::ignore = parts_.contents.file.write(
-        Stream::cleaned, images, Slabs::least_reserve, [&](const Image& image, Location location) {
-          std::ignore = index.place(image, location, true, index.damage().mends(), {});
-        });
+    // Unless it is written, the page stays listed as damaged, and is asked for again.
+    try {
+      std::ignore = parts_.contents.file.write(
+          Stream::cleaned, images, Slabs::least_reserve,
+          [&](const Image& image, Location location) {
+            std::ignore = index.place(image, location, true, index.damage().mends(), {});
+          });
+    } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): nothing names that place.
+    }
   }
   awaited_.give(copy.version, copy);
 }

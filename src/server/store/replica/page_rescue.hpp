@@ -15,6 +15,8 @@ class PageRescue {
   void listen(std::function<void()> on_wanted) { awaited_.listen(std::move(on_wanted)); }
   // What readers wait for, and then some of the other damaged pages, in turn. No I/O.
   [[nodiscard]] std::vector<PageVersion> wanted(std::size_t most, bool only_awaited);
+  // The versions that are listed as damaged. No I/O.
+  [[nodiscard]] std::vector<PageVersion> damaged() const;
   // Those of the log, whether this member leads or follows.
   [[nodiscard]] std::vector<Epoch> epochs() const { return parts_.contents.ledger.epochs(); }
   // Whether the page has anything, and could be read without the disk.

@@ -122,6 +122,23 @@ LogProgress ReplicatedLog::progress() const {
   return {last().end, forced_, marked_, durable_, visible_, last().term.term, last().commit};
 }
 
+LogOutline ReplicatedLog::outline() const {
+  Ledger& ledger = parts_.contents.ledger;
+  LogOutline found{ledger.epochs(), ledger.accounts().at(std::numeric_limits<CommitNumber>::max())};
+  const MutexLock lock(mutex_);
+  for (const Pending& pending : pending_) {
+    for (const LogRecord& record : pending.group.records) {
+      if (const auto* begun = std::get_if<EpochRecord>(&record))
+        found.epochs.push_back(begun->epoch);
+      if (const auto* change = std::get_if<SharedAccountRecord>(&record)) {
+        apply_record(found.accounts ? *found.accounts : found.accounts.emplace(), **change);
+      }
+    }
+  }
+  found.commit = last().commit;
+  return found;
+}
+
 // Following
 
 Acceptance ReplicatedLog::accept(Bytes bytes, bool sole) {
@@ -171,13 +188,15 @@ std::optional<Acceptance> ReplicatedLog::judge_place(const Group& group) const {
 
 Admission ReplicatedLog::reserve_for(const Group& group, const Space::Demand& demand, bool sole) {
   Space& space = parts_.space;
+  // Every commit waits for this group, and so may the folding that would make room for it.
+  const bool must_take = sole && group.end.address <= parts_.segments.writable_end();
   Admission admission = Admission::granted;
   if (std::ranges::any_of(group.records, redo_in)) {
     // It keeps to what it told the primary, which admitted each commit for its own effect.
     Room room = space.room();
     if (!room.log_end.empty()) std::ranges::fill(room.log_end, room.log_end.back());
     if (!Space::fits(demand, room, group.begin.address, 0)) admission = space.check(demand);
-    if (admission == Admission::granted) {
+    if (admission == Admission::granted || must_take) {
       admission = parts_.throttle(encoded_size(group.records), demand.effect());
     }
     // The primary lets a large commit in only once its own cleaner has worked off the last.
@@ -191,10 +210,7 @@ Admission ReplicatedLog::reserve_for(const Group& group, const Space::Demand& de
   } else if (group.end.address > parts_.segments.writable_end()) {
     admission = std::max(space.check(demand), Admission::later);
   }
-  if (sole && admission == Admission::disk_full &&
-      group.end.address <= parts_.segments.writable_end()) {
-    admission = Admission::granted;
-  }
+  if (must_take && admission == Admission::disk_full) admission = Admission::granted;
   if (admission != Admission::granted) return unless_log_is_held(admission);
 
   for (const LogRecord& record : group.records) {

@@ -1,6 +1,7 @@
 #pragma once
 #include "base/mutex.hpp"
 #include "store/recovery.hpp"
+#include "store/replica/log_outline.hpp"
 #include "store/replica/parts.hpp"
 
 namespace strake {
@@ -97,6 +98,8 @@ class ReplicatedLog {
   [[nodiscard]] Room room() const { return parts_.space.room(); }
 
   [[nodiscard]] LogProgress progress() const;
+  // It may miss a group that is just being indexed.
+  [[nodiscard]] LogOutline outline() const;
   // Whether a record that is not yet visible revokes or replaces accounts.
   [[nodiscard]] bool has_hidden_revocation() const;
   // Whether the opening record is visible.

@@ -8,22 +8,21 @@ namespace strake::storage {
 //
 // 1. Damage to the journal or the log fails the check, since the copy would not open.
 // 2. Damaged pages and receipts are mended from the other members first, the receiver included.
-// 3. What cannot be mended now is copied as it is, or one bad page would keep a cluster from ever
-//    becoming whole.
+// 3. Whoever asked for the check judges what is left.
 class SourceCheck {
  public:
   SourceCheck(const ReplicaParts& parts, std::uint64_t step_bytes)
       : parts_(parts), step_bytes_(step_bytes) {}
 
-  // As CopySource::check_some() and unmended().
+  // As CopySource::check_some(), and the two after it.
   [[nodiscard]] bool step();
+  [[nodiscard]] bool pages_are_sound() const;
   [[nodiscard]] std::string unmended() const;
 
  private:
   void begin();
   void check_journal() const;
   void check_extent(ExtentIndex extent);
-  [[nodiscard]] bool pages_are_sound() const;
   // These two say whether they are done.
   [[nodiscard]] bool await_mending();
   [[nodiscard]] bool check_some_log();

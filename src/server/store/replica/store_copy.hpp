@@ -28,6 +28,8 @@ class CopySource {
   // Reads a little more of the store, as SourceCheck says, and says whether that was the last.
   // Throws DamagedLog, Corrupt or DiskError if the copy would not open.
   [[nodiscard]] virtual bool check_some() = 0;
+  // Whether no page is known to be damaged, even in the checkpoint. It never waits.
+  [[nodiscard]] virtual bool pages_are_sound() const = 0;
   // Once all is checked: what is damaged still, in words, or nothing.
   [[nodiscard]] virtual std::string unmended() const = 0;
   // Once all is checked, and not after the last piece.

@@ -1,0 +1,103 @@
+// A copy of the store is whole, or it waits.
+#include "rules/cluster/stage.hpp"
+
+namespace strake::sim {
+namespace {
+
+// `c` is stopped, and too far behind for the log. All three have `cold` in their page files.
+class WholeCopy : public ClusterStage {
+ protected:
+  WholeCopy() : ClusterStage(holding_little_log()) {
+    pass(10s);
+    drop(c);
+    const std::uint64_t enough =
+        log_of(a).forced.address + 4 * cluster.options.store.held_log_bytes;
+    while (log_of(a).forced.address < enough) write(q, std::string(1500, 'q'));
+    pass(10s);
+  }
+  // Neither has it in memory afterwards.
+  void rot_on_the_others() {
+    for (Node* node : {&a, &b}) {
+      node->stop(Crash::kill);
+      auto& images = node->disk().contents("pages/images");
+      while (const auto found = std::ranges::search(images, bytes_of(keel))) found.front() = {};
+      node->start();
+    }
+    pass(1s);
+    for (Node* node : {&a, &b}) ASSERT_EQ(node->vouch(), std::nullopt);
+    ASSERT_TRUE(soon([&] { return anyone_serves(); }));
+  }
+  void expect_whole_copy() {
+    ASSERT_TRUE(soon([&] { return cluster.whole(); }, 30s));
+    pass(5s);
+    EXPECT_EQ(copies(c), 1);
+    EXPECT_NO_THROW(Store::verify(*c.image().disk, [](auto...) {}));
+  }
+
+  static constexpr std::string_view keel = "the keel";
+  const ObjectId cold = Actor(world, "writer").db.update([](Transaction& txn) {
+    return txn.create(txn.create_file("cold"), bytes_of(keel));
+  });
+};
+
+TEST_F(WholeCopy, KA13WaitsForTheReceiversPageHoweverLateThatComes) {
+  rot_on_the_others();
+  for (const Node* to : {&a, &b}) {
+    intercept<cluster::PageCopies>(c, *to, [](const auto& /*copies*/) { return Fate::lose; });
+  }
+  c.start();
+  pass(30s);
+  EXPECT_EQ(copies(c), 0);
+  heal();
+  expect_whole_copy();
+  EXPECT_EQ(truth(cold), keel);
+}
+
+TEST_F(WholeCopy, KA13GivesWayIfNobodyCouldServeAndTheReceiverHasNothingToLose) {
+  rot_on_the_others();
+  c.empty_disk();
+  c.start();
+  pass(15s);
+  EXPECT_EQ(copies(c), 0);
+  (serves(a) ? a : b).stop(Crash::power_loss);
+  EXPECT_TRUE(soon([&] { return anyone_serves(); }, 20s));
+}
+
+TEST_F(WholeCopy, KA13IsMendedIfItsSenderMisreadABlockAfterItsCheck) {
+  bool spoilt = false;
+  intercept<cluster::Copy>(b, c, [&](cluster::Copy copy) {
+    if (!copy.piece || copy.piece->file != "pages/images" ||
+        !std::ranges::search(copy.piece->bytes.bytes(), bytes_of(keel)))
+      return Fate::pass;
+    spoilt = true;
+    copy.piece->bytes = Buffer::copy(std::vector<std::byte>(copy.piece->bytes.size()));
+    c.process().post([copy](auto& member, Time now) { member.on_message("b", copy, now); });
+    return Fate::lose;
+  });
+  c.start();
+  expect_whole_copy();
+  EXPECT_TRUE(spoilt);
+  heal();
+}
+
+TEST_F(WholeCopy, KD13EndsThoughItsSendersRestartAndItsLinksLosePieces) {
+  int pieces = 0;
+  for (const Node* from : {&a, &b}) {
+    intercept<cluster::Copy>(*from, c, [&](const cluster::Copy& copy) {
+      const bool held_up = copies(c) <= 3 && copy.number > 0;
+      return copy.piece && (held_up || ++pieces % 7 == 0) ? Fate::lose : Fate::pass;
+    });
+  }
+  c.start();
+  for (int begun = 1; begun <= 3; ++begun) {
+    ASSERT_TRUE(soon([&] { return copies(c) >= begun; }, 30s));
+    pass(2s);
+    restart(c.notes.back().ends_with("from a") ? a : b);
+  }
+  EXPECT_TRUE(soon([&] { return cluster.whole(); }, 60s));
+  EXPECT_EQ(truth(cold), keel);
+  heal();
+}
+
+}  // namespace
+}  // namespace strake::sim
