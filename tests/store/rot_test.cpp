@@ -105,6 +105,24 @@ TEST_F(StoreSlowBadSector, AS3OneReaderAtATimeTriesItAgain) {
   EXPECT_EQ(waits, 0);
 }
 
+TEST_F(StoreSlowBadSector, BR3TryingItAgainDelaysNoRefusal) {
+  rig.disk.set_capacity(0);
+  rig.idle();
+  Admission answer = Admission::granted;
+  const std::function<void()> fill_the_disk = [&] {
+    PageId next = 3000;
+    for (int steps = 0; answer != Admission::disk_full && steps < 5000; ++steps) {
+      answer = rig.try_append(Rig::put(object_id(next, 0), std::string(6000, 'f')));
+      if (answer == Admission::granted) ++next;
+      rig.flush_all();
+      rig.store->maintain();
+    }
+  };
+  meanwhile = fill_the_disk;
+  rig.idle();
+  EXPECT_EQ(answer, Admission::disk_full);
+}
+
 TEST_F(StoreSlowBadSector, AS2FoldingDoesNotTryItAgain) {
   rig.options.quiet_steps = 1'000'000;  // The store's own tries come after a quiet spell.
   reopen();

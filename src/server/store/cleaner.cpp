@@ -213,23 +213,31 @@ Progress Cleaner::compact_any(std::uint64_t least_loss) {
   return victim ? empty_slab(*victim, true, options_.batch_bytes) : Progress::none;
 }
 
-Progress Cleaner::compact_set_aside(bool eager) {
+bool Cleaner::retry_set_aside() {
+  if (!healed_slab_.empty()) return true;
   const auto victim = contents_.file.slabs().pick_set_aside();
-  if (!victim) return Progress::none;
-  const Output output = begin_output();
-  auto images = scan(*victim, usual_scan_read);
-  return images.empty() ? Progress::none
-                        : move_out(std::move(images), eager, options_.batch_bytes, output);
+  if (!victim) return false;
+  healed_slab_output_ = begin_output();
+  healed_slab_ = scan(*victim, usual_scan_read);
+  return !healed_slab_.empty();
+}
+
+Progress Cleaner::compact_set_aside(bool eager) {
+  if (healed_slab_.empty()) return Progress::none;
+  return move_out(std::exchange(healed_slab_, {}), eager, options_.batch_bytes,
+                  healed_slab_output_);
 }
 
 Progress Cleaner::empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_per_write) {
-  const Output output = begin_output();
-  return move_out(images_in(slab, std::max(usual_scan_read, bytes_per_write)), eager,
-                  bytes_per_write, output);
+  Output output = begin_output();
+  const Progress progress = move_out(images_in(slab, std::max(usual_scan_read, bytes_per_write)),
+                                     eager, bytes_per_write, output);
+  if (progress == Progress::some && output.all_placed) contents_.file.slabs().finish_compacting();
+  return progress;
 }
 
 Progress Cleaner::move_out(std::vector<Image> images, bool eager, std::uint64_t bytes_per_write,
-                           Output output) {
+                           Output& output) {
   // It gives back all that it takes, so long as no page grows on the way.
   if (eager) output.spare = 0;
 
@@ -251,7 +259,6 @@ Progress Cleaner::move_out(std::vector<Image> images, bool eager, std::uint64_t 
       !write(apart ? Stream::compacted : Stream::cleaned, copies, bytes_per_write, output)) {
     return output.last_write;
   }
-  if (output.all_placed) contents_.file.slabs().finish_compacting();
   probe<"slab compacted">();
   return Progress::some;
 }
@@ -307,47 +314,52 @@ Progress Cleaner::tend_old_versions(bool folding, bool disk_short) {
   return expired ? Progress::some : Progress::none;
 }
 
-Progress Cleaner::mend() {
-  const Progress kept = mend_kept_image();
-  const Progress newest = mend_page();
-  return newest == Progress::none ? kept : newest;
+void Cleaner::retry_damaged() {
+  if (healed_kept_.empty()) healed_kept_ = retry_kept_image();
+  if (healed_page_.empty()) healed_page_ = retry_page();
 }
 
-Progress Cleaner::mend_kept_image() {
+std::vector<Image> Cleaner::retry_kept_image() {
   Damage& damage = contents_.index.damage();
   const auto version = damage.next_kept_after(last_kept_tried_);
-  if (!version) return Progress::none;
+  if (!version) return {};
   last_kept_tried_ = *version;
-  Output output = begin_output();
   auto recipe = contents_.index.recipe(version->page, version->commit, Use::no);
-  if (!recipe || recipe->commit != version->commit) return Progress::none;
-  const auto images = contents_.builder.build({std::move(*recipe)});
-  if (images.empty()) return Progress::none;
-  if (const auto left = Remnant::of(images.front().page)) {
-    if (fails_alone(images.front())) damage.confirm_kept(*version, left->loss.cause);
-    return Progress::none;
-  }
-  // It can be read, so it may as well wait for room.
-  return write(Stream::cleaned, images, options_.batch_bytes, output) ? Progress::some
-                                                                      : Progress::none;
+  if (!recipe || recipe->commit != version->commit) return {};
+  auto images = contents_.builder.build({std::move(*recipe)});
+  const auto left = images.empty() ? std::nullopt : Remnant::of(images.front().page);
+  if (!left) return images;
+  if (fails_alone(images.front())) damage.confirm_kept(*version, left->loss.cause);
+  return {};
 }
 
-Progress Cleaner::mend_page() {
+std::vector<Image> Cleaner::retry_page() {
   const auto page = contents_.index.damage().next_after(last_tried_);
-  if (!page) return Progress::none;
+  if (!page) return {};
   last_tried_ = *page;
+  auto recipe = contents_.index.recipe(*page, contents_.newest().commit(), Use::no);
+  auto images = recipe ? contents_.builder.build({std::move(*recipe)}) : std::vector<Image>();
+  if (images.empty() || images.front().page.whole()) return images;
+  if (!contents_.index.damage().is_confirmed(*page)) std::ignore = fails_alone(images.front());
+  return {};
+}
+
+Progress Cleaner::mend() {
+  // A revision's image can be read, so it may as well wait for room.
+  Output output = begin_output();
+  const auto kept = std::exchange(healed_kept_, {});
+  const bool stored = !kept.empty() && write(Stream::cleaned, kept, options_.batch_bytes, output);
+  const Progress newest = mend_page(std::exchange(healed_page_, {}));
+  return newest == Progress::none && stored ? Progress::some : newest;
+}
+
+Progress Cleaner::mend_page(std::span<const Image> images) {
+  if (images.empty()) return Progress::none;
   Output output = begin_output();
   output.spare = Slabs::least_reserve;  // It gives back the damaged image's place.
-  auto recipe = contents_.index.recipe(*page, contents_.newest().commit(), Use::no);
-  const auto images = recipe ? contents_.builder.build({std::move(*recipe)}) : std::vector<Image>();
-  if (images.empty()) return Progress::none;
-  if (!images.front().page.whole()) {
-    if (!contents_.index.damage().is_confirmed(*page)) std::ignore = fails_alone(images.front());
-    return Progress::none;
-  }
   std::vector<Recipe> earlier;
   if (!contents_.index.revisions().empty())
-    add_recipes_before(*page, images.front().commit, earlier);
+    add_recipes_before(images.front().id, images.front().commit, earlier);
   const bool written = build_and_write(std::move(earlier), output) &&
                        write(Stream::cleaned, images, options_.batch_bytes, output);
   return written ? Progress::some : output.last_write;

@@ -25,13 +25,16 @@ class Cleaner {
   // For when the first of those finds no room either. It folds pages that have become empty, and
   // tells the slabs of those that have shrunk, which compaction then folds a slab at a time.
   Progress fold_without_room();
-  // Tries again to empty a slab that had unreadable images. It is no progress if they still are.
-  Progress compact_set_aside(bool eager);
   // Drops the old versions that ended snapshots and dropped revisions kept, and holds
   // snapshots within their limits.
   Progress tend_old_versions(bool folding, bool disk_short);
-  // Tries the next damaged page again, and stores it anew if it is whole. Likewise a revision's.
+  // These four are one job. The first two only read, which a bad sector makes slow: the next
+  // damaged page and revision's image, or a slab that had unreadable images. The others store anew
+  // what those could read.
+  void retry_damaged();
+  [[nodiscard]] bool retry_set_aside();
   Progress mend();
+  Progress compact_set_aside(bool eager);
   // After a restart, reads one more slab into the cache, if the whole database fits there.
   Progress warm();
 
@@ -58,7 +61,7 @@ class Cleaner {
   [[nodiscard]] Output begin_output() const { return {contents_.index.damage().mends()}; }
   [[nodiscard]] Progress fold_oldest(std::uint64_t bytes, Output output);
   [[nodiscard]] Progress move_out(std::vector<Image> images, bool eager,
-                                  std::uint64_t bytes_per_write, Output output);
+                                  std::uint64_t bytes_per_write, Output& output);
   // These fail if the page file has no room, and `last_write` then says why.
   [[nodiscard]] bool build_and_write(std::vector<Recipe> recipes, Output& output);
   [[nodiscard]] bool write(Stream stream, std::span<const Image> images,
@@ -74,8 +77,9 @@ class Cleaner {
   [[nodiscard]] std::uint64_t layer_bytes() const;
   // Whether it fails while the disk works. A page that was listed in an outage is then reported.
   [[nodiscard]] bool fails_alone(const Image& remnant);
-  [[nodiscard]] Progress mend_page();
-  [[nodiscard]] Progress mend_kept_image();
+  [[nodiscard]] std::vector<Image> retry_page();
+  [[nodiscard]] std::vector<Image> retry_kept_image();
+  [[nodiscard]] Progress mend_page(std::span<const Image> images);
   // A later version that would serve every snapshot that needs this image.
   [[nodiscard]] std::optional<Image> successor(const Image& image);
   [[nodiscard]] std::vector<Image> images_in(Slabs::Index slab, std::uint64_t bytes_per_read);
@@ -90,6 +94,11 @@ class Cleaner {
   std::uint64_t folded_without_room_ = 0;
   PageId last_tried_ = 0;  // Of the damaged pages.
   PageVersion last_kept_tried_;
+  // What has been read at last, and has yet to be stored.
+  std::vector<Image> healed_page_;
+  std::vector<Image> healed_kept_;
+  std::vector<Image> healed_slab_;
+  Output healed_slab_output_;
   std::optional<Slabs::Index> next_to_warm_ = 0;
 };
 

@@ -61,6 +61,7 @@ struct Maintenance::Tally {
 // While space is short, one thread works at a time. Only then can a step that gets nothing done
 // conclude that nothing can be.
 bool Maintenance::step() {
+  read_doubtful_sectors();
   const bool eager = space_.wants_room();
   const bool alone = ++stepping_ == 1;
   const bool progressed = (alone || !eager) && do_jobs(eager);
@@ -105,18 +106,15 @@ bool Maintenance::do_jobs(bool eager) {
   const bool drained = pacer_.quiet() && !tally.progressed;
   tally.note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
   // The room that a snapshot gives up comes back only as its slabs are compacted.
-  const bool cramped = eager || space_.short_after(backlog_limit_ / 2);
+  const bool cramped = eager || soon_short();
   if (cramped) contents_.file.slabs().forget_peak(1);
   tally.note(tending_.take([&] { return cleaner_.tend_old_versions(folded, cramped); }));
   if (space_.backup_in_the_way.exchange(false))
     tally.progressed |= contents_.snapshots->expire_backup();
   tally.note(mending_.take([&] { return mend(); }));
-  tally.note(compacting_.take([&] { return compact_set_aside(cramped); }));
+  tally.note(mending_.take([&] { return compact_set_aside(cramped); }));
   tally.note(warming_.take([&] { return cleaner_.warm(); }));
-  if (!eager) {
-    tally.note(checkpointing_.take([&] { return draft_checkpoint(); }));
-    scrubbing_.take([&] { return scrub(); });
-  }
+  if (!eager) tally.note(checkpointing_.take([&] { return draft_checkpoint(); }));
 
   const auto [progressed, out_of_room] = tally;
   if (!progressed) note_idle_step();
@@ -277,27 +275,34 @@ void Maintenance::note_idle_step() {
   contents_.file.slabs().forget_peak(1.0 / steps);
 }
 
-// A read of a bad sector is slow, and wears the disk.
-Progress Maintenance::mend() {
-  if (contents_.index.damage().empty()) steps_since_mending_ = 0;
-  if (steps_since_mending_ < options_.quiet_steps) return Progress::none;
-  const Progress progress = cleaner_.mend();
-  if (progress != Progress::some) steps_since_mending_ = 0;
-  return progress;
+// A read of a bad sector wears the disk, so these are rare. It is slow too, so they are no part of
+// a step, for which commits may be waiting. None is progress, or the store would never be idle.
+void Maintenance::read_doubtful_sectors() {
+  mending_.take([&] {
+    if (contents_.index.damage().empty()) steps_since_mending_ = 0;
+    if (steps_since_mending_ >= options_.quiet_steps) {
+      cleaner_.retry_damaged();
+      steps_since_mending_ = 0;
+    }
+    const std::uint64_t spells = space_.wants_room() || soon_short() ? 1 : quiet_spells_per_retry;
+    if (steps_since_retrying_ >= spells * options_.quiet_steps && !cleaner_.retry_set_aside())
+      steps_since_retrying_ = 0;
+    return Progress::none;
+  });
+  scrubbing_.take([&] {
+    if (!space_.wants_room()) scrub_.step();
+    return Progress::none;
+  });
 }
 
-// It never ends, so it must not keep the store from counting as idle.
-Progress Maintenance::scrub() {
-  scrub_.step();
-  return Progress::none;
+Progress Maintenance::mend() {
+  const Progress progress = cleaner_.mend();
+  if (progress == Progress::some) steps_since_mending_ = options_.quiet_steps;  // On to the next.
+  return progress;
 }
 
 Progress Maintenance::compact_set_aside(bool eager) {
-  const std::uint64_t spells = eager ? 1 : quiet_spells_per_retry;
-  if (steps_since_retrying_ < spells * options_.quiet_steps) return Progress::none;
-  const Progress progress = cleaner_.compact_set_aside(eager);
-  if (progress == Progress::none) steps_since_retrying_ = 0;
-  return progress;
+  return compacting_.take([&] { return cleaner_.compact_set_aside(eager); });
 }
 
 Progress Maintenance::extend_log() {
@@ -414,7 +419,7 @@ bool Maintenance::slabs_awaited() const {
 }
 
 Progress Maintenance::checkpoint(bool eager) {
-  if (holds_.checkpoints_paused() && !space_.short_after(backlog_limit_ / 2)) return Progress::none;
+  if (holds_.checkpoints_paused() && !soon_short()) return Progress::none;
   const ReplayPoint cleaned = contents_.backlog.cleaned();
   const ReplayPoint replay = tail_.releasable(cleaned, space_.log_in_the_way());
   const std::uint64_t dead = contents_.file.slabs().usage().dead;

@@ -76,6 +76,8 @@ class Maintenance {
   bool hand_over_segment(const std::string& name);
   void reserve_for_changes();
   void note_idle_step();
+  [[nodiscard]] bool soon_short() const { return space_.short_after(backlog_limit_ / 2); }
+  void read_doubtful_sectors();
   Progress mend();
   Progress compact_set_aside(bool eager);
   Progress extend_log();
@@ -86,7 +88,6 @@ class Maintenance {
   [[nodiscard]] bool slabs_awaited() const;
   Progress checkpoint(bool eager);
   Progress draft_checkpoint();
-  Progress scrub();
   Progress record_log_end();
 
   Disk& disk_;

@@ -299,7 +299,7 @@ std::optional<Slabs::Index> Slabs::pick_set_aside() {
   const MutexLock lock(mutex_);
   for (std::size_t left = slabs_.size(); left > 0; --left) {
     last_retried_ = static_cast<Index>((last_retried_ + 1) % slabs_.size());
-    if (slabs_[last_retried_].state == State::set_aside) return compacting_ = last_retried_;
+    if (slabs_[last_retried_].state == State::set_aside) return last_retried_;
   }
   return std::nullopt;
 }
