@@ -233,9 +233,15 @@ void give_losses_up(const Target& target) {
 }
 
 void dump(const Target& target, const std::optional<std::string>& revision) {
+  bool whole = true;
+  const auto lost = [&](std::string_view what) {
+    whole = false;
+    fmt::print(stderr, "strake: the dump lacks {}\n", printable(what));
+  };
   dump::write_dump(open_client(target, "strake dump"),
-                   revision ? std::optional(Revision{*revision}) : std::nullopt, write_output,
+                   revision ? std::optional(Revision{*revision}) : std::nullopt, write_output, lost,
                    ProgressBar("Dumping").listener());
+  if (!whole) throw Incomplete("the dump has all but what is named above");
 }
 
 void load(const std::string& path, const std::string& folder) {
@@ -248,10 +254,14 @@ void load(const std::string& path, const std::string& folder) {
     progress(done += block.size(), unknown ? 0 : size);
     return block;
   };
-  const std::uint64_t objects = dump::load_dump(read, input.name(), folder);
+  const auto [objects, losses] = dump::load_dump(read, input.name(), folder);
   bar.reset();
   write_output(fmt::format("Loaded {} objects into {}, with new keys and one account, {}\n",
                            objects, printable(folder), first_administrator));
+  if (losses > 0) {
+    throw Incomplete(
+        "the dump was of a damaged database, and lacks what its lines of type \"lost\" name");
+  }
 }
 
 }  // namespace strake::cli

@@ -1,1 +1,1 @@
-strake_library(strake_dump strake_backup strake_serving strake_api_core simdjson::simdjson)
+strake_library(strake_dump strake_backup strake_lost strake_serving strake_api_core simdjson::simdjson)

@@ -85,8 +85,17 @@ struct EndLine {
   std::optional<std::uint64_t> checksum;
 };
 
+// What damage has kept out of the dump.
+struct LostLine {
+  static constexpr std::string_view type = "lost";
+  static constexpr std::array fields = {"what", "id"};
+  std::string_view what;
+  ObjectId id{};  // A large object of which earlier lines gave only the start, or zero.
+};
+
+// A line's place here is part of its digest.
 using Line = std::variant<HeaderLine, ExtentLine, FileLine, ObjectLine, MoreLine, NameLine,
-                          IndexLine, KeyLine, EndLine>;
+                          IndexLine, KeyLine, EndLine, LostLine>;
 
 // Of what the line means, however it is spelt.
 [[nodiscard]] std::uint64_t digest(const Line& line);

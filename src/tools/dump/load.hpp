@@ -13,10 +13,15 @@ class BadDump : public Error {
   using Error::Error;
 };
 
+struct Loaded {
+  std::uint64_t objects = 0;
+  std::uint64_t losses = 0;  // That the dump tells of.
+};
+
 // Makes a database with new keys in a new or empty folder, from the dump that `read` gives a block
-// at a time until it gives nothing. Returns how many objects it has. Leaves nothing behind if it
+// at a time until it gives nothing. Leaves nothing behind if it
 // throws: BadDump names `source` and the line.
-std::uint64_t load_dump(const std::function<std::string_view()>& read, const std::string& source,
-                        const std::filesystem::path& folder);
+Loaded load_dump(const std::function<std::string_view()>& read, const std::string& source,
+                 const std::filesystem::path& folder);
 
 }  // namespace strake::dump

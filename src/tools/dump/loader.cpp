@@ -111,7 +111,7 @@ void Loader::add(const ObjectLine& line) {
   seen.add(serial_of(line.id));
   if (!plain) open(line.bytes.size()).objects.put(line.id, std::nullopt, line.bytes);
   if (plain_.bytes() >= transaction_bytes) commit_all();
-  ++objects_;
+  ++counts_.objects;
 }
 
 void Loader::add(const MoreLine& line) {
@@ -145,6 +145,17 @@ void Loader::add(const KeyLine& line) {
 void Loader::bind(PageId root, std::string_view key, ObjectId id, const char* noun) {
   require(id != ObjectId{}, "no object has the id 0");
   api::insert_key(open(key.size()), root, key, underlying(id), noun);
+}
+
+void Loader::add(const LostLine& line) {
+  ++counts_.losses;
+  if (line.id == ObjectId{}) return;
+  commit_all();
+  api::Objects& objects = open(0).objects;
+  const auto start = objects.find(line.id);
+  require(start.has_value(), "no earlier line gives object {}", underlying(line.id));
+  objects.erase(line.id, start.value());
+  --counts_.objects;
 }
 
 void Loader::add(const EndLine& line) {

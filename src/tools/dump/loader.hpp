@@ -2,6 +2,7 @@
 #include "api/attempt.hpp"
 #include "backup/new_database.hpp"
 #include "dump/lines.hpp"
+#include "dump/load.hpp"
 #include "dump/plain_objects.hpp"
 
 namespace strake::dump {
@@ -15,7 +16,7 @@ class Loader {
   void take(const Line& line);
   // Makes it a database. Throws Malformed if the last line has not come.
   void finish();
-  [[nodiscard]] std::uint64_t objects() const { return objects_; }
+  [[nodiscard]] Loaded counts() const { return counts_; }
 
  private:
   enum class Stage : std::uint8_t { header, extents, contents, ended };
@@ -29,6 +30,7 @@ class Loader {
   void add(const IndexLine& line);
   void add(const KeyLine& line);
   void add(const EndLine& line);
+  void add(const LostLine& line);
   void bind(PageId root, std::string_view key, ObjectId id, const char* noun);
   // The transaction that is to take a line with `bytes` of data.
   [[nodiscard]] api::Attempt::Open& open(std::size_t bytes);
@@ -43,7 +45,7 @@ class Loader {
 
   Stage stage_ = Stage::header;
   std::uint64_t checksum_ = 0;
-  std::uint64_t objects_ = 0;
+  Loaded counts_;
   std::vector<Extent> extents_;
   std::vector<std::vector<ObjectSet>> seen_;  // By extent and page.
   HashSet<FileId> files_;
