@@ -1,9 +1,30 @@
-"""Other pages are read while a crowd waits for the first read of a bad sector to fail."""
+"""Scans and saves go on while the first read of a bad sector has yet to fail."""
 
-from harness import read
-from stuck_sector import crowd_at_a_stuck_sector
+import os
+from pathlib import Path
+
+from harness import MIB, require, write
+from stuck_sector import ColdServer
 
 
-def test_other_page():
-    server, other = crowd_at_a_stuck_sector()
-    assert read(server.connect(timeout=5), other) == b"0"
+def ids_in(db, file):
+    return db.view(lambda view: [part.id for part in view.scan(view.file(file))])
+
+
+def test_other_scan():
+    server = ColdServer("stuck-sector")
+    server.gather_a_crowd(["hot 0"] * 64, stuck=1, ask=ids_in)
+    assert ids_in(server.connect(timeout=5), "other") == [server.other]
+
+
+def test_saves_while_compaction_waits():
+    server = ColdServer("stuck-sector")
+    db = server.connect(timeout=10)
+    parts = [part for i in range(16) for part in ids_in(db, f"filler {i}")]
+    server.stop()
+    server.start()
+    db = server.connect(timeout=10)
+    server.fault.begin()
+    for part in parts[::2] * 8:
+        write(db, part, os.urandom(MIB))
+    require(Path("stuck-sector.on.1").exists(), "compaction to read the disk")

@@ -73,14 +73,16 @@ void wait_for_reads(int file, long count) {
   std::this_thread::sleep_until(done);
 }
 
-// The first place that is read holds up each read of it, and each of those leaves a file.
+// The first place that is read, or every place, holds up each read. Each of those leaves a file.
 void wait_for_a_stuck_sector(int file, off_t offset) {
   static std::atomic<off_t> stuck = -1;
   static std::atomic<int> readers = 0;
-  if (!strikes("stuck-sector", file)) return;
-  if (off_t known = -1; !stuck.compare_exchange_strong(known, offset) && known != offset) return;
+  const bool everywhere = strikes("stuck-disk", file);
+  if (!everywhere && !strikes("stuck-sector", file)) return;
+  off_t known = -1;
+  if (!everywhere && !stuck.compare_exchange_strong(known, offset) && known != offset) return;
   std::ofstream(setting("FAULT_SWITCH") + "." + std::to_string(++readers)).close();
-  while (strikes("stuck-sector")) std::this_thread::sleep_for(20ms);
+  while (strikes("stuck-sector") || strikes("stuck-disk")) std::this_thread::sleep_for(20ms);
 }
 
 // Each line of the switch's file has a place and its text. It is bad until that is overwritten.

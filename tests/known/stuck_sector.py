@@ -1,6 +1,8 @@
-"""A popular page whose sector the disk is slow to give up on."""
+"""Pages whose sectors the disk is slow to give up on."""
 
 import contextlib
+import itertools
+import json
 from pathlib import Path
 
 import strake
@@ -9,35 +11,46 @@ from harness import HANG_TIME, MIB, Fault, Server, background, make_objects, rea
 READING_THREADS = 32
 
 
-def crowd_at_a_stuck_sector():
-    """Returns a server whose readers all wait for that page, and another cold object."""
-    sector = Fault("stuck-sector", "pages/images")
-    server = Server(memory="128MiB", launcher=sector.launcher)
-    db = server.connect(timeout=HANG_TIME)
-    [popular] = make_objects(db, file="popular")
-    make_objects(db, 4, bytes(MIB), "between")
-    [other] = make_objects(db, file="other")
-    commit = server.status()["commit"]
-    for i in range(16):  # More than its memory, so that a restart reads nothing ahead.
-        make_objects(db, 10, bytes(MIB), f"filler {i}")
+class ColdServer(Server):
+    """Its `popular` objects and its `other` one are each on a page that is not in memory."""
 
-    def stored():
-        store = server.status()["store"]
-        return store["checkpoint"] >= commit and store["cleaner_lag_bytes"] == 0
+    def __init__(self, fault):
+        self.kind, self.fault = fault, Fault(fault, "pages/images")
+        self.answers = []
+        super().__init__(memory="128MiB", launcher=self.fault.launcher)
+        with self.connect(timeout=HANG_TIME) as db:
+            self.popular = [make_objects(db, file=f"hot {i}")[0] for i in range(READING_THREADS)]
+            make_objects(db, 4, bytes(MIB), "between")
+            [self.other] = make_objects(db, file="other")
+            commit = self.status()["commit"]
+            for i in range(16):  # More than its memory, so that a restart reads nothing ahead.
+                make_objects(db, 10, bytes(MIB), f"filler {i}")
 
-    require(within(HANG_TIME, stored), "the pages to be stored")
-    server.stop()
-    server.start()
-    require(within(HANG_TIME, stored), "the restart to settle")
+        def stored():
+            store = self.status()["store"]
+            return store["checkpoint"] >= commit and store["cleaner_lag_bytes"] == 0
 
-    def ask(reader):
-        with contextlib.suppress(strake.Error):
-            read(reader, popular)
+        require(within(HANG_TIME, stored), "the pages to be stored")
+        self.stop()
+        self.start()
+        require(within(HANG_TIME, stored), "the restart to settle")
 
-    readers = [server.connect(timeout=HANG_TIME) for _ in range(READING_THREADS)]
-    sector.begin()
-    for reader in readers:
-        background(ask, reader)
-    last = Path(f"stuck-sector.on.{READING_THREADS}")
-    require(within(HANG_TIME, last.exists), "every reader to wait")
-    return server, other
+    def gather_a_crowd(self, wanted, stuck, ask=read):
+        """Returns once a client has asked for each, and `stuck` reads wait for the disk."""
+
+        def try_to_ask(reader, subject):
+            with contextlib.suppress(strake.Error):
+                self.answers.append(ask(reader, subject))
+
+        observer, polls = self.connect(timeout=HANG_TIME), itertools.count()
+
+        def fetches():
+            return json.loads(observer.status_json())["counters"]["messages_received"] - next(polls)
+
+        readers = [self.connect(timeout=HANG_TIME) for _ in wanted]
+        before = fetches()
+        self.fault.begin()
+        for reader, subject in zip(readers, wanted, strict=True):
+            background(try_to_ask, reader, subject)
+        require(within(HANG_TIME, Path(f"{self.kind}.on.{stuck}").exists), "the reads to wait")
+        require(within(HANG_TIME, lambda: fetches() >= before + len(wanted)), "all to ask")

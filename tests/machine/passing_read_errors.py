@@ -6,7 +6,7 @@ import os
 
 import strake
 from harness import HANG_TIME, MIB, Fault, Server, make_objects, read, within
-from stuck_sector import crowd_at_a_stuck_sector
+from stuck_sector import READING_THREADS, ColdServer
 
 
 def cleaned(server):
@@ -60,7 +60,16 @@ def test_h4_many_patches_in_the_log():
 
 
 def test_as3_status_and_outcome_do_not_wait_for_the_page_file():
-    server, _ = crowd_at_a_stuck_sector()
+    server = ColdServer("stuck-disk")
+    server.gather_a_crowd(server.popular, stuck=READING_THREADS)
     db = server.connect(timeout=HANG_TIME)
     assert db.outcome(db.new_transaction_id()).outcome == strake.Outcome.aborted
     assert json.loads(db.status_json())["commit"] > 0
+
+
+def test_as3_a_crowd_at_a_slow_sector_delays_no_other_read():
+    server = ColdServer("stuck-sector")
+    server.gather_a_crowd(server.popular[:1] * 2 * READING_THREADS, stuck=1)
+    assert read(server.connect(timeout=HANG_TIME), server.other) == b"0"
+    server.fault.end()
+    assert within(HANG_TIME, lambda: server.answers == [b"0"] * 2 * READING_THREADS)

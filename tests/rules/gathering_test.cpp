@@ -263,8 +263,8 @@ TEST_F(Gathering, AChainOnASlowDiskIsCutShortInTime) {
   });
   server.options.store.memory_bytes = StoreOptions::tiny().memory_bytes;
   const auto turns = std::make_shared<std::vector<std::size_t>>();
-  server.options.turn_at_disk = [turns](const auto& read, std::size_t pages) {
-    turns->push_back(pages);
+  server.options.turn_at_disk = [turns](const auto& read, std::span<const PageId> pages) {
+    turns->push_back(pages.size());
     read();
   };
   restart_after([] {});

@@ -23,20 +23,23 @@ Readers::Readers(Store& store)
              Priority::background}) {}
 
 void Readers::post(serving::Job job) {
-  using Kind = serving::Job::Kind;
-  using Read = std::function<void()>;
   const bool bulk = job.kind == Kind::scan;
   if (bulk || (job.kind == Kind::fetch && is_old(job.state))) {
     const Time due = ViewPace::due_for(std::max<std::size_t>(job.pages, 1), bulk);
     return (bulk ? bulk_ : old_).post([this, due, run = std::move(job.run)] {
-      run([&](const Read& read, std::size_t pages) { pace_.take_turn(read, pages, due); });
+      run([&](const Read& read, Pages pages) { pace_.take_turn(read, pages.size(), due); });
     });
   }
-  (job.kind == Kind::inquiry ? inquiries_ : urgent_).post([this, run = std::move(job.run)] {
-    run([&](const Read& read, std::size_t pages) {
+  post_urgent(std::make_shared<const serving::Job>(std::move(job)));
+}
+
+void Readers::post_urgent(const std::shared_ptr<const serving::Job>& job) {
+  (job->kind == Kind::inquiry ? inquiries_ : urgent_).post([this, job] {
+    job->run([&](const Read& read, Pages pages) {
       const Time began = LeaseClock::now();
-      read();
-      pace_.note_urgent_read(LeaseClock::now() - began, pages);
+      if (!urgent_reads_.try_read(pages, read, [this, job] { post_urgent(job); }))
+        throw serving::Job::Postponed();
+      pace_.note_urgent_read(LeaseClock::now() - began, pages.size());
     });
   });
 }

@@ -1,6 +1,7 @@
 #pragma once
 #include "base/mutex.hpp"
 #include "runtime/job_pool.hpp"
+#include "runtime/reads_under_way.hpp"
 #include "runtime/view_pace.hpp"
 #include "serving/service.hpp"
 
@@ -19,6 +20,11 @@ class Readers {
   void stop();
 
  private:
+  using Kind = serving::Job::Kind;
+  using Read = std::function<void()>;
+  using Pages = std::span<const PageId>;
+
+  void post_urgent(const std::shared_ptr<const serving::Job>& job);
   // Whether the state has been out of date for seconds, so that its reader is a long view.
   [[nodiscard]] bool is_old(CommitNumber state);
 
@@ -28,6 +34,7 @@ class Readers {
   Time sampled_ STRAKE_GUARDED_BY(sampling_);
   CommitNumber newest_then_ STRAKE_GUARDED_BY(sampling_) = 0;
   CommitNumber newest_before_ STRAKE_GUARDED_BY(sampling_) = 0;  // At the sample before that.
+  ReadsUnderWay urgent_reads_;
   JobPool urgent_;
   JobPool inquiries_;  // For verdicts and the status, which must not wait for a sick page file.
   JobPool old_;

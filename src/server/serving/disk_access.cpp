@@ -22,7 +22,7 @@ void report_failed_read(core::HostServices* host_services, const Error& error) {
   corrupt ? host_services->on_damage(error.what()) : host_services->on_read(error.what());
 }
 
-void DiskAccess::wait_for(const std::function<void()>& read, std::size_t pages) {
+void DiskAccess::wait_for(const std::function<void()>& read, std::span<const PageId> pages) {
   std::exception_ptr failure;
   const auto attempt = [&] {
     try {

@@ -26,8 +26,8 @@ class DiskAccess {
   DiskAccess& operator=(const DiskAccess&) = delete;
   ~DiskAccess() { room_.taken -= taken_; }
 
-  // Calls `read`, which reads that many pages or throws.
-  void wait_for(const std::function<void()>& read, std::size_t pages);
+  // Calls `read`, which reads those pages or throws.
+  void wait_for(const std::function<void()>& read, std::span<const PageId> pages);
   // Whether a reply that keeps `kept` bytes of images may wait for pages that it can do without.
   [[nodiscard]] bool affords_extras(std::size_t kept);
 

@@ -21,7 +21,7 @@ std::vector<const Page*> PageSource::read(std::span<const PageId> pages) {
   const auto read = [&] {
     for (Page& image : store_.read(pages, state_, bulk_)) images.push_back(keep(std::move(image)));
   };
-  disk_->wait_for(read, pages.size());
+  disk_->wait_for(read, pages);
   return images;
 }
 

@@ -46,9 +46,13 @@ struct Job {
     inquiry,  // A verdict or the status, which must not wait behind a sick page file.
     reply_maker,
   };
-  // Calls `read`, which reads that many pages, when it is its turn at the disk.
-  using Turn = std::function<void(const std::function<void()>& read, std::size_t pages)>;
-  static void at_once(const std::function<void()>& read, std::size_t /*pages*/) { read(); }
+  // Thrown by a turn, which will have the whole job run again.
+  struct Postponed : std::exception {};
+  // Calls `read`, which reads those pages, when it is its turn at the disk.
+  using Turn = std::function<void(const std::function<void()>& read, std::span<const PageId>)>;
+  static void at_once(const std::function<void()>& read, std::span<const PageId> /*pages*/) {
+    read();
+  }
 
   Kind kind = Kind::reply_maker;
   // Of a fetch or a scan: the state that it reads, and how many pages it names.

@@ -104,7 +104,11 @@ void Session::run(PendingReply pending_reply) {
         return (*reply_maker)(dependencies.store, dependencies.host_services);
       }));
     } else {
-      self->finish_on_disk(pending_reply, turn, began);
+      try {
+        self->finish_on_disk(pending_reply, turn, began);
+      } catch (const Job::Postponed&) {
+        return;
+      }
     }
     self->wake();
   };
@@ -148,7 +152,7 @@ void Session::finish_on_disk(const PendingReply& pending_reply, const Job::Turn&
   if (to_check.empty()) {
     make_reply(turn);
   } else {  // Each page is either checked or read, so one turn does for both.
-    turn([&] { make_reply(Job::at_once); }, to_check.size());
+    turn([&] { make_reply(Job::at_once); }, to_check);
   }
   core::Traffic& traffic = dependencies_.traffic;
   (bulk ? traffic.fetch_scan : traffic.fetch_disk).add(dependencies_.host.now() - began);

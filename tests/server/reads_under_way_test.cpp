@@ -1,0 +1,44 @@
+// AS3: who waits without a thread. A read that is nested in another is under way beside it.
+#include "runtime/reads_under_way.hpp"
+
+#include <gtest/gtest.h>
+
+namespace strake::test {
+namespace {
+
+class CrowdOfReads : public testing::Test {
+ protected:
+  using Call = server::ReadsUnderWay::Call;
+  using Batch = std::vector<PageId>;
+
+  bool may_read(const Batch& pages, const Call& meanwhile = [] {}) {
+    return reads.try_read(pages, meanwhile, [this] { ++retries; });
+  }
+  void beside(std::span<const Batch> others, const Call& check) {
+    if (others.empty()) return check();
+    EXPECT_TRUE(may_read(others.front(), [&] { beside(others.subspan(1), check); }));
+  }
+
+  server::ReadsUnderWay reads;
+  int retries = 0;
+};
+
+TEST_F(CrowdOfReads, HoldsBackWhoeverWantsItsPageUntilOneEnds) {
+  beside(std::vector<Batch>{{1, 9}, {9, 2}, {3, 9}, {9}}, [&] {
+    EXPECT_FALSE(may_read({9, 5}));
+    EXPECT_TRUE(may_read({1, 2, 3}));
+    EXPECT_EQ(retries, 0);
+  });
+  EXPECT_EQ(retries, 1);
+  EXPECT_TRUE(may_read({9, 5}));
+}
+
+TEST_F(CrowdOfReads, HoldsNobodyBackWhoMayNotWantTheSlowPage) {
+  beside(std::vector(server::ReadsUnderWay::crowd, Batch{1, 9}), [&] {
+    EXPECT_TRUE(may_read({1}));
+    EXPECT_FALSE(may_read({1, 9}));
+  });
+}
+
+}  // namespace
+}  // namespace strake::test
