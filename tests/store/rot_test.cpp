@@ -106,10 +106,11 @@ TEST_F(StoreSlowBadSector, AS3OneReaderAtATimeTriesItAgain) {
 }
 
 TEST_F(StoreSlowBadSector, BR3TryingItAgainDelaysNoRefusal) {
-  rig.disk.set_capacity(0);
   rig.idle();
   Admission answer = Admission::granted;
   const std::function<void()> fill_the_disk = [&] {
+    rig.store->maintain();
+    rig.disk.set_capacity(0);
     PageId next = 3000;
     for (int steps = 0; answer != Admission::disk_full && steps < 5000; ++steps) {
       answer = rig.try_append(Rig::put(object_id(next, 0), std::string(6000, 'f')));
