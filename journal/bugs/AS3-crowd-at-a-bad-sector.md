@@ -15,7 +15,16 @@ elsewhere that worked, one thread at a time tries it, and the others get `Corrup
 
 **Tests.** `StoreSlowBadSector.AS3*` fails without the fix. `Machine.passing_read_errors.as3_*` has the verdict and the status.
 
-**Open.** Until the second failure, 32 readers of the page still take every thread (`AS3_crowd_at_a_bad_sector`). Ending that
-needs reads that wait without a thread, which was not tried.
-
 **Cost.** 16 more threads, and a read of the file's first block after each slow failure.
+
+## Before the second failure
+
+32 readers of the page still took every thread. Now a fetch gives its thread back if four others are reading a page that it wants, and is run again when one of them ends.
+It does so only if it wants every page that those four share, since any of them may be the slow one.
+
+**Tests.** `Machine.passing_read_errors.as3_a_crowd*` fails without the fix, and `CrowdOfReads.*` has the rule. The test of the status now takes all 32 threads with 32 different pages.
+
+**Cost.** A mutex twice for each fetch that reads the disk, and a reply that is begun twice in a crowd. It was not timed alone.
+
+**Open** (`AS3_crowd_at_a_bad_sector`). Scans and long views have threads of their own, which a crowd can still take. A scan's pages are not cached, so one that began again would read them again.
+Saves also stop if folding or compaction waits for the sector. Ending that takes reads that can be abandoned, which was not tried.

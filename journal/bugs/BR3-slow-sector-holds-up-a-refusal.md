@@ -1,14 +1,16 @@
-# BR3: beside a slow bad sector, a save that does not fit holds up every commit
+# BR3: beside a slow bad sector, a save that did not fit held up every commit
 
-**Found by** an independent test of storage on full disks, by a model. **Open.**
+**Found by** an independent test of storage on full disks, by a model.
 
-**How it shows.** One sector of the page file takes 7 s to fail, and is known to be bad. A save of 90 MiB, with 80 MiB free, waits 10 to 13 s for its
-`StorageFull`, and other clients' small saves wait 9 to 12 s behind it. Nothing is lost.
+**How it showed.** One sector of the page file took 7 s to fail, and was known to be bad. A save of 90 MiB, with 80 MiB free, waited 10 to 13 s for its
+`StorageFull`, and other clients' small saves waited 9 to 12 s behind it. Nothing was lost.
 
-**Cause.** `Maintenance::mend` and `compact_set_aside` retry the sector inside a step. While room is short only one thread may be in a step, and a commit
-is refused only on a survey that was made alone. So it waits for up to three slow reads.
+**Cause.** `Maintenance::mend` and `compact_set_aside` retried the sector inside a step. While room is short only one thread may be in a step, and a commit
+is refused only on a survey that was made alone. So it waited for up to three slow reads. The scrub could do the same.
 
-**Why it is open.** No fix was tried. Both jobs write pages, and the second holds the turn for compaction. Outside the count of steps, they could make
-another thread conclude wrongly that no room can be made. A fix would try the sector outside a step, and enter one only once it reads.
+**Fix.** All three read before a step begins. What could be read is kept, and the next step stores it.
 
-**Test.** `tests/known/BR3_slow_sector_holds_up_a_refusal.py`.
+**Test.** `StoreSlowBadSector.BR3*` fails without the fix. Its first form did not: the disk was full beforehand, so no new survey was needed.
+The expected failure on real processes passed before it was removed.
+
+**Cost.** Up to one slab's images stay in memory until the next step.
