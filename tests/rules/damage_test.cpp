@@ -7,6 +7,7 @@
 #include "engine/page_scan.hpp"
 #include "lost/aside.hpp"
 #include "lost/passes.hpp"
+#include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 #include "tree/cursor.hpp"
 #include "tree/reshape.hpp"
@@ -380,6 +381,16 @@ TEST_F(SetAside, APageOutlastsCleaningAndRestartsAndIsPutBack) {
   EXPECT_THAT(aside(), IsEmpty());
   EXPECT_EQ(truth(p), text);
   EXPECT_EQ(truth(p2), text);
+}
+
+TEST_F(SetAside, KC4OnlyAnAdministratorIsSentItsObjects) {
+  erase_while_failing({page_of(p)});
+  const auto bytes_sent_to = [&](const std::string& name) {
+    const auto reply = RawClient(world, name).ask(protocol::AskAside{page_of(p)});
+    return std::get<AsidePages>(reply).pages.at(0).objects.value().size();
+  };
+  EXPECT_GT(bytes_sent_to("operator"), 2 * text.size());
+  EXPECT_EQ(bytes_sent_to("guest"), Page().size());
 }
 
 TEST_F(SetAside, ItIsKeptIfThePageReadsAgainBeforeTheEraseIsFolded) {

@@ -320,8 +320,14 @@ class Dispatcher : private Exchange {
   }
 
   void operator()(AskAside ask) {
-    core.sessions.reply_with(requester, [ask](Store& store, HostServices* /*unused*/) {
-      return store.read_aside(ask.page);
+    const bool may_read = is_administrator();
+    core.sessions.reply_with(requester, [ask, may_read](Store& store, HostServices* /*unused*/) {
+      AsidePages found = store.read_aside(ask.page);
+      for (AsidePage& page : found.pages) {
+        // These objects are erased, so others learn only that the page reads again.
+        if (page.objects && !may_read) page.objects = Page();
+      }
+      return found;
     });
   }
 
