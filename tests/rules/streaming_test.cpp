@@ -28,21 +28,28 @@ class Streaming : public TrafficStage {
 };
 
 TEST_F(Streaming, G3AScanHasNoCliffAtAnySize) {
-  // The count of round trips depends on the order of replies, so none may overtake another.
-  server.options.thread_latency = 1us;
-  restart_server();
-  cold.exchange();
   const auto cost_at = [&](std::size_t count, std::size_t size) {
     const FileId of = new_file();
     fill(of, count, size);
     return cost_of_scan(cold, of, count * size);
   };
-  const Cost plain = cost_at(500, 2000);
-  for (const std::size_t size : {2100, 10'000, 70'000}) {
-    const Cost large = cost_at(1'000'000 / size, size);
-    EXPECT_LE(large.messages, plain.messages * 3 / 2) << size;
-    EXPECT_LE(large.round_trips, plain.round_trips + 2) << size;
-  }
+  const auto expect_no_cliff = [&](int tries) {
+    const Cost plain = cost_at(500, 2000);
+    for (const std::size_t size : {2100, 10'000, 70'000}) {
+      std::vector<std::uint64_t> trips;
+      while (std::ssize(trips) < tries) {
+        const Cost large = cost_at(1'000'000 / size, size);
+        EXPECT_LE(large.messages, plain.messages * 3 / 2) << size;
+        trips.push_back(large.round_trips);
+      }
+      EXPECT_LE(std::ranges::min(trips), plain.round_trips + 2) << size;
+    }
+  };
+  expect_no_cliff(4);  // A reply that overtakes another can count as one more round trip.
+  server.options.thread_latency = 1us;  // Now none does.
+  restart_server();
+  cold.exchange();
+  expect_no_cliff(1);
 }
 
 TEST_F(Streaming, G3AReadOrPrefetchBringsChunksWithTheirStubs) {

@@ -123,7 +123,7 @@ void MemberProcess::send(const cluster::Name& to, const cluster::Message& messag
   if (ended_) return;
   if (const auto* report = std::get_if<cluster::Report>(&message)) {
     report_ = *report;
-    if (report->trusted) node_.sound = true;
+    if (report->trusted && report->membership.doubt.empty()) node_.sound = true;
   }
   node_.cluster.wires.send(node_.name, to, message);
   if (store() != nullptr) node_.cluster.referee.on_visible(node_.name, store_->store());

@@ -51,7 +51,7 @@ class Node {
   Duration slowest_disk_operation = 50us;
   std::function<bool(const SimDisk::Operation&)> before_disk;  // As in Server.
   cluster::Membership membership;                              // As on its disk.
-  bool sound = false;  // It has been trusted since it got this disk.
+  bool sound = false;  // It has been trusted, with no doubt saved, since it got this disk.
   std::vector<std::string> notes;
 
  private:

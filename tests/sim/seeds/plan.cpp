@@ -95,6 +95,7 @@ void strain_claims(Dice& dice, Plan& plan) {
 
 // Lower seeds keep the histories that bugs were found with.
 constexpr std::uint64_t first_seed_with_long_keys = 800;
+constexpr std::uint64_t first_seed_with_crates = 900;
 
 // A phantom needs a leaf to split or merge while an update that found a key absent there is open.
 void strain_index(Dice& dice, Plan& plan) {
@@ -164,7 +165,7 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
   if (calls.percent(35)) plan.shape.revisions = calls.scale(5, 50);
   if (seed >= first_seed_with_long_keys && seed % 4 == 3) strain_index(dice, plan);
   if (seed >= first_seed_with_long_keys && seed % 8 == 1) make_trees_busy(dice, plan);
-  if (seed >= first_seed_with_long_keys && seed % 16 == 6) {
+  if (seed >= first_seed_with_crates && seed % 16 == 6) {
     plan.shape.shelf = calls.scale(30, 70);
     plan.shape.crates = true;
   }

@@ -42,7 +42,7 @@ TEST_P(FixedSeeds, KeepEveryPromiseOfAClusterWithAnArchive) {
         << "replay: strake-sim --cluster --archive --trace " << seed;
   }
 }
-INSTANTIATE_TEST_SUITE_P(Batch, FixedSeeds, testing::Range<std::uint64_t>(0, 9));
+INSTANTIATE_TEST_SUITE_P(Batch, FixedSeeds, testing::Range<std::uint64_t>(0, 10));
 
 TEST(Seeds, ReplayExactly) {
   for (std::uint64_t seed = 0; seed < 15; ++seed) {
