@@ -135,7 +135,8 @@ ssize_t pread(int file, void* into, size_t size, off_t offset) {
 ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int flags) {
   wait_out_a_stall(file);
   wait_out_a_pause(file);
-  if (meets_a_bad_sector(file, offset, pieces->iov_len, "unwritable-sectors")) {
+  if (strikes("bad-write", file) ||
+      meets_a_bad_sector(file, offset, pieces->iov_len, "unwritable-sectors")) {
     errno = EIO;
     return -1;
   }
