@@ -1,15 +1,15 @@
-"""In a cluster, a view outlasts rot in the log that holds its old versions."""
+"""Rot in a member's log."""
 
 import contextlib
 import re
 
 from machines import Cluster
 
-from harness import make_objects
+from harness import HANG_TIME, cli, make_objects, skip_without, succeed, within
 from operating import flip
 
 
-def test_on_the_primary():
+def test_of_old_versions_makes_a_view_run_again():
     cluster = Cluster().form()
     db, runs = cluster.connect(), []
     files = [make_objects(db, 500, bytes(1500), str(name)) for name in range(300)]
@@ -33,3 +33,36 @@ def test_on_the_primary():
 
     rewrite(files, b"what the view sees")
     cluster.connect().view(check)
+
+
+def stop_with_rot(cluster, *others):
+    for value in ("saved", "the keel " * 2000, "later", "last"):
+        cluster.put(value[:5], value)
+    cluster.await_same_commit()
+    last = cluster.machines[0]
+    for machine in (*others, last):
+        machine.stop()
+    segment = min(last.folder.glob("log/segment-*"))
+    seen = re.finditer(b"the keel", segment.read_bytes())
+    flip(segment, *[found.start() for found in seen][::100])
+    return last
+
+
+def test_of_the_last_member_is_forced_as_far_as_it_reads():
+    cluster = Cluster().form()
+    last = stop_with_rot(cluster, *cluster.machines[1:])
+    succeed(cli("cluster", "force", last.folder, "--anyway"))
+    last.start()
+    assert cluster.get("saved") == "saved"
+
+
+def test_that_a_start_has_cut_off_is_not_forgotten():
+    cluster = Cluster()
+    cluster.begin()
+    last = stop_with_rot(cluster)
+    skip_without(cli("verify", last.folder).returncode, "rot that no checkpoint has passed")
+    last.start()
+    assert within(HANG_TIME, lambda: last.log().count("recovered to commit") == 2)
+    last.stop()
+    assert "may lack commits" in cli("verify", last.folder).stderr
+    assert "--anyway" in cli("cluster", "force", last.folder).stderr

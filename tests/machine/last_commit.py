@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import Server, attempt, cli, make_objects, succeed, write
+from harness import MIB, Server, attempt, cli, make_objects, succeed, write
 
 CORRUPT, COPIED_FOLDER = 12, 22
 
@@ -13,6 +13,20 @@ def test_none_is_confirmed_from_a_log_that_was_moved_away():
     with server.frozen():
         succeed(attempt("sh", "-ec", "cp -a db/log moved; rm -r db/log; ln -s ../moved db/log"))
     assert server.cli("put", "part", "--timeout", 3, input="lost").returncode != 0
+
+
+def test_no_log_is_given_up_for_a_page_file_that_was_replaced():
+    server = Server(folder=Path("db"))
+    succeed(server.cli("put", "part", input="confirmed"))
+    with server.frozen():
+        succeed(attempt("sh", "-ec", "cp -a db/pages/images copy; mv copy db/pages/images"))
+
+    def has_stopped():
+        server.cli("put", "ballast", "--timeout", 3, input="x" * 8 * MIB)
+        return server.process.poll() is not None
+
+    assert any(has_stopped() for _ in range(40))
+    succeed(cli("verify", "db"))
 
 
 def crash_after_a_copy():

@@ -20,6 +20,15 @@ class StoreOldPart : public testing::Test {
     rig.store.reset();
     for (const char* part : parts) rig.disk.roll_back(part, *snapshot);
   }
+  void leave_as_an_earlier_release() {
+    rig.store.reset();
+    for (const char* part : store_folders) {
+      for (const std::string& name : rig.disk.list(part)) {
+        if (name.find("-pair-") != std::string::npos) rig.disk.remove(name);
+      }
+      rig.disk.force_folder(part);
+    }
+  }
   static auto refuses() {
     return testing::ThrowsMessage<Corrupt>(testing::ContainsRegex("old volume.*--new-history"));
   }
@@ -68,13 +77,7 @@ TEST_F(StoreOldPart, MC2SoDoThoseOfARunThatHadNoCheckpoint) {
 
 TEST_F(StoreOldPart, LA4PagesFromBeforeAnUpgradeAreOldToo) {
   work(30);
-  rig.store.reset();
-  for (const char* part : store_folders) {
-    for (const std::string& name : rig.disk.list(part)) {
-      if (name.find("-pair-") != std::string::npos) rig.disk.remove(name);
-    }
-    rig.disk.force_folder(part);
-  }
+  leave_as_an_earlier_release();
   const auto snapshot = rig.disk.clone();
   rig.restart();
   work(30);
@@ -83,15 +86,33 @@ TEST_F(StoreOldPart, LA4PagesFromBeforeAnUpgradeAreOldToo) {
   expect_refusal();
 }
 
-TEST_F(StoreOldPart, LA4OldPagesThatLackNothingKeepTheirHistory) {
+TEST_F(StoreOldPart, ME9SoArePagesThatWereOldAlreadyAtTheUpgrade) {
+  work(300);
+  work_and_roll_back({"pages"});
+  leave_as_an_earlier_release();
+  ASSERT_TRUE(rig.disk.open("pages/images")->reserve(64 * rig.options.slab_bytes));
+  EXPECT_THAT([&] { Store(rig.disk, rig.options, 1); }, refuses());
+  Store::adopt(rig.disk, 99);
+  EXPECT_EQ(Store(rig.disk, rig.options, 1).newest().commit(), 500);
+}
+
+TEST_F(StoreOldPart, ME9RotAtTheUpgradeIsReportedButNotTakenForAge) {
+  work(300);
+  leave_as_an_earlier_release();
+  auto& images = rig.disk.contents("pages/images");
+  for (std::size_t at = 0; at < images.size(); at += 16) images[at] ^= std::byte{1};
+  EXPECT_NE(Store(rig.disk, rig.options, 1).status().damage, "");
+}
+
+TEST_F(StoreOldPart, NC1AnOldCheckpointIsNotCurrentThoughEveryPageReads) {
   work(30);
-  const auto snapshot = rig.disk.clone();
+  const auto snapshot = rig.disk.copy();
+  rig.commit(rig.random_transaction());
   ASSERT_EQ(rig.store->checkpoint(), Admission::granted);
   rig.store.reset();
-  rig.disk.roll_back("pages", *snapshot);
+  for (const char* part : {"state", "log"}) rig.disk.roll_back(part, *snapshot);
   expect_refusal();
-  Store::adopt(rig.disk, {});
-  rig.restart();
+  EXPECT_THAT([&] { Store::adopt(rig.disk, {}); }, refuses());
 }
 
 }  // namespace

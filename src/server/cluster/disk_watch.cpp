@@ -15,6 +15,11 @@ constexpr Duration probe_interval = 200ms;
 // Reads a block of the pages, and gives the free space, or nothing if the whole disk fails.
 std::optional<std::uint64_t> touch(Disk& disk, Store& store) {
   using namespace storage;
+  // This stops the member, which would otherwise come back on an old disk at its next start.
+  if (const auto folder = disk.displaced_folder()) {
+    throw DiskError(disk.path(*folder) +
+                    " was mounted over or replaced while it was in use. Start the member again");
+  }
   try {
     if (!store.replica().pages().disk_works()) return std::nullopt;
     return std::min(disk.free_bytes(PageFile::folder), disk.free_bytes(Segments::folder));

@@ -61,5 +61,11 @@ struct Membership {
 inline constexpr std::size_t most_doubt_bytes = 512;
 // The doubt that `adopt --current` may clear.
 inline constexpr std::string_view copied_folder_doubt = "its folder is a copy";
+// Begins a doubt for as long as nothing has been given up because of it.
+inline constexpr std::string_view unopened_doubt = "at its last start, ";
+
+[[nodiscard]] inline bool is_lasting(const std::string& doubt) {
+  return !doubt.empty() && !doubt.starts_with(unopened_doubt);
+}
 
 }  // namespace strake::cluster

@@ -69,6 +69,7 @@ struct Report {
   std::uint64_t room = 0;            // Free bytes, or zero if its store is full.
   std::uint64_t data_bytes = 0;      // Of its pages, those of revisions, and unfolded redo.
   std::uint64_t copied_bytes = 0;
+  bool checks_copy = false;  // It has yet to read all that it was sent.
 
   [[nodiscard]] bool needs_no_operator() const { return serving && register_works; }
   [[nodiscard]] bool disk_is_out() const {

@@ -81,7 +81,8 @@ std::string obstacle(const Status& status, const Heard& heard) {
 
 bool is_sound(const Report* report) {
   return report->membership.stage == Stage::formed && report->membership.doubt.empty() &&
-         report->trusted && report->in_sync && report->register_works && report->halted.empty();
+         report->trusted && report->in_sync && report->register_works && report->halted.empty() &&
+         !report->checks_copy;
 }
 
 // The primary may know better than the member's own report.

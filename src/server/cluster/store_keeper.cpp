@@ -5,13 +5,8 @@
 namespace strake::cluster {
 namespace {
 
-// Begins a doubt for as long as nothing has been given up because of it.
-constexpr std::string_view unopened = "at its last start, ";
-
-bool is_lasting(const std::string& doubt) { return !doubt.empty() && !doubt.starts_with(unopened); }
-
 void make_lasting(std::string& doubt) {
-  if (doubt.starts_with(unopened)) doubt.erase(0, unopened.size());
+  if (doubt.starts_with(unopened_doubt)) doubt.erase(0, unopened_doubt.size());
 }
 
 }  // namespace
@@ -43,6 +38,7 @@ void StoreKeeper::heartbeat(Time now) {
   if (LogRepairer* repairer = log_repairer()) repairer->heartbeat(now);
   if (!open_) return;
   open_->mirror.heartbeat(now);
+  if (open_->copy_check) open_->copy_check->carry_on();
   std::erase_if(open_->senders, [now](const auto& entry) { return entry.second.over(now); });
   for (auto& [name, sender] : open_->senders) sender.heartbeat();
 
@@ -131,13 +127,14 @@ bool StoreKeeper::on_opened(Store& store) {
   check(phase_ == Phase::opening, "a store is opened when asked for");
   phase_ = Phase::open;
   how_ = {};
+  mended_in_vain_ = false;
   if (!is_lasting(parts_.membership.doubt)) parts_.membership.doubt.clear();
   failed_source_.clear();
   lacked_room_ = false;
   open_.emplace(parts_, disk_, store);
   // The sender's disk may have failed since its check.
   if (std::exchange(copied_, false))
-    open_->check.emplace(parts_, store, open_->log_repairer, 0).carry_on();
+    open_->copy_check.emplace(parts_, store, open_->log_repairer, 0);
   return store.replica().log().progress().forced.address >= last_forced_.address;
 }
 
@@ -153,12 +150,21 @@ void StoreKeeper::on_no_store(const std::exception_ptr& error) {
     doubt(copied_folder_doubt);
     phase_ = Phase::to_open;
   } catch (const DamagedLog& damage) {
-    if (!how_.may_lose_end) doubt_until_opened(damage.what());
-    phase_ = Phase::mending;
-    closed_repairer_.emplace(parts_, disk_, nullptr).on_damage(damage.point());
+    on_damaged_log(damage);
   } catch (const Corrupt& damage) {
     doubt_until_opened(damage.what());
   }
+}
+
+void StoreKeeper::on_damaged_log(const DamagedLog& damage) {
+  if (std::exchange(mended_in_vain_, false) && !std::exchange(how_.may_lose_end, true)) {
+    doubt(damage.what());
+    phase_ = Phase::to_open;
+    return;
+  }
+  if (!how_.may_lose_end) doubt_until_opened(damage.what());
+  phase_ = Phase::mending;
+  closed_repairer_.emplace(parts_, disk_, nullptr).on_damage(damage.point());
 }
 
 // Giving up the log's end leaves a doubt that only a primary ends, and two doubts allow none. So
@@ -173,11 +179,9 @@ bool StoreKeeper::should_keep_end(Time now) const {
 
 void StoreKeeper::end_mending_if_over(Time now) {
   if (closed_repairer_->busy() && (how_.may_lose_end || should_keep_end(now))) return;
-  phase_ = Phase::to_open;
-  if (!closed_repairer_->has_mended()) {
-    make_lasting(parts_.membership.doubt);
-    if (std::exchange(how_.may_lose_end, true)) phase_ = Phase::absent;
-  }
+  mended_in_vain_ = !closed_repairer_->has_mended();
+  // It is read once more before its end is given up, since the error may have passed.
+  phase_ = mended_in_vain_ && how_.may_lose_end ? Phase::absent : Phase::to_open;
   closed_repairer_.reset();
 }
 
@@ -196,7 +200,7 @@ void StoreKeeper::heed_witnesses(Time now) {
 }
 
 void StoreKeeper::doubt_until_opened(const std::string& reason) {
-  doubt(is_lasting(parts_.membership.doubt) ? reason : std::string(unopened) + reason);
+  doubt(is_lasting(parts_.membership.doubt) ? reason : std::string(unopened_doubt) + reason);
 }
 
 void StoreKeeper::on_closed() {
@@ -221,6 +225,7 @@ void StoreKeeper::describe(Report& report) const {
     report.rank = progress.rank();
     report.commit = progress.commit;
     report.durable = progress.durable.address;
+    report.checks_copy = open_->copy_check && !open_->copy_check->verdict();
     report.halted = replica.log().halted();
     report.needs_log_from = replica.recorded_durable();
     if (foreign()) report.trouble = Trouble::other_history;

@@ -30,6 +30,7 @@ struct OpenStore {
   CacheMirror mirror;
   std::map<Name, CopySender> senders;
   std::optional<StoreCheck> check;
+  std::optional<StoreCheck> copy_check;  // Of a store that has just been copied.
   const Jobs::Owner alive = Jobs::new_owner();
 };
 
@@ -82,6 +83,7 @@ class StoreKeeper {
 
   void doubt(std::string_view reason);
   void doubt_until_opened(const std::string& reason);
+  void on_damaged_log(const DamagedLog& damage);
   [[nodiscard]] bool should_keep_end(Time now) const;
   void end_mending_if_over(Time now);
   void end_copy_if_failed(Time now);
@@ -94,6 +96,7 @@ class StoreKeeper {
   AsMember how_;
   std::optional<OpenStore> open_;
   std::optional<LogRepairer> closed_repairer_;
+  bool mended_in_vain_ = false;
   std::optional<CopyReceiver> copy_;
   Name failed_source_;
   Time next_copy_ = Time::min();

@@ -118,6 +118,14 @@ void MemberFile::remove(const Directory& folder) {
 
 void MemberFile::retire(const Directory& folder) { replace_file(folder, retired_file, ""); }
 
+void MemberFile::require_no_loss(const Directory& folder) {
+  if (!is_in(folder)) return;
+  const std::string doubt = read(folder).membership.doubt;
+  if (!cluster::is_lasting(doubt) || doubt == cluster::copied_folder_doubt) return;
+  throw Corrupt(fmt::format("{} may lack commits until it has caught up with its cluster: {}",
+                            folder.path().string(), doubt));
+}
+
 void MemberFile::require_active(const Directory& folder) {
   if (!folder.contains(retired_file)) return;
   throw WrongFolder(

@@ -50,6 +50,8 @@ struct MemberFile {
   static void retire(const Directory& folder);
   // Throws WrongFolder if it was retired.
   static void require_active(const Directory& folder);
+  // Throws Corrupt if it is a member's, and is known to lack what it once had.
+  static void require_no_loss(const Directory& folder);
 
   // Proves a member to the others, and is the root of etcd's certificates.
   [[nodiscard]] std::string secret(const Keys& keys) const;

@@ -25,6 +25,7 @@ class WatchedDisk final : public Disk {
   std::uint64_t free_bytes(const std::string& folder) override;
   std::uint64_t fingerprint(const std::string& name) override;
   bool lies_inside(const std::string& name) override;
+  std::optional<std::string> displaced_folder() override { return disk_.displaced_folder(); }
   [[nodiscard]] bool overwrites_lack_room() const override { return disk_.overwrites_lack_room(); }
   void restore_room_for_overwrites() override { disk_.restore_room_for_overwrites(); }
   [[nodiscard]] std::string path(const std::string& name) const override {

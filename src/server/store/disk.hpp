@@ -85,6 +85,8 @@ class Disk {
   [[nodiscard]] virtual std::uint64_t fingerprint(const std::string& name) = 0;
   // Whether a folder or file is no link of any kind and no mount, and so no other database's.
   [[nodiscard]] virtual bool lies_inside(const std::string& name) = 0;
+  // One whose path no longer leads to the folder that is in use, if any.
+  [[nodiscard]] virtual std::optional<std::string> displaced_folder() { return std::nullopt; }
   // On some file systems even overwriting takes space, and some is held back for that. These say
   // whether writes have begun to use it up, and take it back if there is room. The first never
   // waits.

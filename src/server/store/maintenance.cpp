@@ -427,7 +427,8 @@ Progress Maintenance::checkpoint(bool eager) {
   const std::uint64_t advanced = replay.resume.address - checkpoints_.root().replay.resume.address;
 
   const std::uint64_t distance = std::min(options_.checkpoint_bytes, backlog_limit_ / 4);
-  const bool renews = checkpoints_.draft_is_ready() && checkpoints_.age() >= options_.scrub_period;
+  const bool renews = checkpoints_.is_damaged() || (checkpoints_.draft_is_ready() &&
+                                                    checkpoints_.age() >= options_.scrub_period);
   const bool due =
       std::exchange(checkpoint_wanted_, false) || renews ||
       std::max(advanced, cleaned.resume.address - cleaned_at_checkpoint_) >= distance ||

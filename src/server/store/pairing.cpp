@@ -60,8 +60,17 @@ bool is_paired(Disk& disk) {
   return halves_in(disk, state_folder).size() == 1 && were_copied_together(disk);
 }
 
+bool was_ever_paired(Disk& disk) { return halves_in(disk, state_folder).front().exists(); }
+
 void require_paired(Disk& disk, bool member) {
-  if (is_paired(disk)) return;
+  if (!is_paired(disk)) report_old_volume(disk, member);
+}
+
+void require_copied_together(Disk& disk, bool member) {
+  if (!were_copied_together(disk)) report_old_volume(disk, member);
+}
+
+void report_old_volume(const Disk& disk, bool member) {
   const std::string fact = fmt::format("{} and {} are from different times",
                                        disk.path(PageFile::folder), disk.path(state_folder));
   if (member) throw Corrupt(fact);

@@ -15,6 +15,10 @@ namespace strake::storage {
 [[nodiscard]] bool is_paired(Disk& disk);
 // Throws Corrupt if not. The error says what to do, unless it is for a member of a cluster.
 void require_paired(Disk& disk, bool member);
+void require_copied_together(Disk& disk, bool member);
+[[noreturn]] void report_old_volume(const Disk& disk, bool member);
+// Not before the first start of a release that does so.
+[[nodiscard]] bool was_ever_paired(Disk& disk);
 // Durably takes those steps, as far as there is room for names. A crash leaves a pair.
 void renew_pair(Disk& disk);
 // The same for a start, which may have found names that are not durable yet.

@@ -141,6 +141,17 @@ std::uint64_t PosixDisk::fingerprint(const std::string& name) {
   return strake::fingerprint(held(name).open(file_of(name), O_RDONLY).get(), path(name));
 }
 
+std::optional<std::string> PosixDisk::displaced_folder() {
+  for (const auto& [name, folder] : folders_) {
+    try {
+      const auto found = root_.find_child(name);
+      if (!found || !found->same_as(folder)) return name;
+    } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): that shows nothing.
+    }
+  }
+  return std::nullopt;
+}
+
 bool PosixDisk::lies_inside(const std::string& name) {
   return name == folder_of(name) ? is_only_name(root_, name)
                                  : is_only_name(held(name), file_of(name));

@@ -33,6 +33,7 @@ class PosixDisk : public Disk {
   void force_folder(const std::string& folder) override;
   std::uint64_t free_bytes(const std::string& folder) override;
   std::uint64_t fingerprint(const std::string& name) override;
+  std::optional<std::string> displaced_folder() override;
   bool lies_inside(const std::string& name) override;
   [[nodiscard]] bool overwrites_lack_room() const override;
   void restore_room_for_overwrites() override;

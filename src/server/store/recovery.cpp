@@ -4,6 +4,7 @@
 
 #include "store/log/reader.hpp"
 #include "store/ownership.hpp"
+#include "store/page_age.hpp"
 #include "store/pairing.hpp"
 
 namespace strake::storage {
@@ -110,11 +111,14 @@ void apply_recovered(Group& group, const Segments& segments, Contents& contents)
 
 Replayed recover(Disk& disk, const Root& root, Segments& segments, Checkpoints& checkpoints,
                  Contents& contents, std::uint64_t room, std::optional<AsMember> member) {
+  if (!member) require_copied_together(disk, false);  // No word of an operator's mends that.
   const bool copied = examine_ownership(disk, root, member);
   require_paired(disk, member.has_value());
   if (copied) Store::adopt(disk, std::nullopt);
   LogReader reader(segments, root.identity, root.replay.resume);
   Replayed found = replay(disk, root, segments, reader, checkpoints, contents, room, member);
+  if (!was_ever_paired(disk) && pages_are_old(contents))
+    report_old_volume(disk, member.has_value());
   if (!member) require_not_halted(disk, root, contents.ledger.term().record);
   reader.make_durable();
   if (root.member && !member) clear_past(segments, found.end.address);

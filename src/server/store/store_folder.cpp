@@ -29,15 +29,6 @@ struct ClosedStore {
   Checkpoints checkpoints{disk, root, contents.index, contents.file, contents.ledger};
 };
 
-// For folders that are no pair.
-void require_every_page(Disk& disk) {
-  try {
-    ClosedStore(disk).verify([](auto /*done*/, auto /*all*/) {}, 1);
-  } catch (const Corrupt&) {
-    require_paired(disk, /*member=*/false);
-  }
-}
-
 // An old page file may be shorter than the checkpoint's.
 void lengthen_page_file(Disk& disk) {
   ClosedStore store(disk);
@@ -90,8 +81,8 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
   require_adoptable(disk);
   const Root found = read_root(disk);
   const bool paired = is_paired(disk);
-  if (!were_copied_together(disk))
-    new_history ? lengthen_page_file(disk) : require_every_page(disk);
+  if (!new_history) require_copied_together(disk, /*member=*/false);
+  if (!were_copied_together(disk)) lengthen_page_file(disk);
   // Whatever copied the files may have left them in memory.
   for (const char* folder : store_folders) {
     if (holds_nothing(disk, folder)) continue;
@@ -115,7 +106,7 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
     if (new_history) write_root(*file, found);
     report_no_room(disk, state_folder);
   }
-  if (!paired) pair_anew(disk);
+  if (!paired || (new_history && !was_ever_paired(disk))) pair_anew(disk);
 }
 
 LogOutline outline_of_log(Disk& disk) {
@@ -128,7 +119,8 @@ LogOutline outline_of_log(Disk& disk) {
 
 CommitNumber Store::verify(Disk& disk, const OnProgress& progress, std::size_t threads) {
   ClosedStore store(disk);
-  // A copy has yet to be adopted, which pairs it if it passes.
+  // A copy has yet to be adopted, which leaves it one pair.
+  require_copied_together(disk, store.root.member);
   if (is_original(disk, store.root.parts_marked)) require_paired(disk, store.root.member);
   return store.verify(progress, threads);
 }

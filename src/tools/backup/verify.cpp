@@ -6,6 +6,7 @@
 #include "backup/dating.hpp"
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
+#include "folder/member_file.hpp"
 #include "store/posix_disk.hpp"
 
 namespace strake::backup {
@@ -63,6 +64,7 @@ std::string verify_database(const fs::path& path, const OnProgress& progress) {
   PosixDisk disk(folder.directory(), PosixDisk::Access::read);
   const CommitNumber last = Store::verify(disk, progress, threads);
   folder.require_current();
+  MemberFile::require_no_loss(folder.directory());
   return fmt::format("ok: a database at commit {}\n", last);
 }
 

@@ -16,6 +16,7 @@
 #include "runtime/cluster/archive_lookout.hpp"
 #include "runtime/cluster/overview.hpp"
 #include "runtime/listener.hpp"
+#include "store/pairing.hpp"
 #include "store/replica/replica.hpp"
 
 namespace strake::cli {
@@ -185,6 +186,7 @@ void require_best_copy(const Folder& folder, const std::vector<server::Overview>
   PosixDisk disk(folder.directory(), PosixDisk::Access::read);
   try {
     Store::verify(disk, [](auto /*done*/, auto /*all*/) {}, verifying_threads);
+    MemberFile::require_no_loss(folder.directory());
   } catch (const Corrupt& damage) {
     throw Corrupt(fmt::format(
         "this folder is damaged, so force another member, or add --anyway if none is left: {}",
@@ -207,6 +209,25 @@ void require_best_copy(const Folder& folder, const std::vector<server::Overview>
   }
 }
 
+// Keeps the log as far as it can be read.
+void give_up_damaged_log(const Folder& folder) {
+  PosixDisk disk(folder.directory());
+  try {
+    std::ignore = outline_of_log(disk);
+    return;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the rest is for that.
+  }
+  MemberFile file = MemberFile::read(folder.directory());
+  file.membership.doubt = "`cluster force --anyway` was begun on it";
+  file.write(folder.directory());
+  try {
+    const Store opened(
+        disk, server::with_log_kept_for_archive(folder, {.memory_bytes = 256 * limits::mib}),
+        AsMember{.in_doubt = true, .may_lose_end = true});
+  } catch (const Corrupt&) {  // NOLINT(bugprone-empty-catch): a new history may get past it.
+  }
+}
+
 bool has_lost_member_file(const Folder& folder) {
   try {
     std::ignore = MemberFile::read(folder.directory());
@@ -216,11 +237,11 @@ bool has_lost_member_file(const Folder& folder) {
   }
 }
 
-[[noreturn]] void give_up_dissolving(const cluster::Name& member) {
+[[noreturn]] void give_up_dissolving(const cluster::Name& member, const std::string& cause = {}) {
   throw Unavailable(fmt::format(
-      "{} did not stop as expected. Remove any file named `retired` from the members' folders, "
+      "{} did not stop as expected{}. Remove any file named `retired` from the members' folders, "
       "start them, and try again",
-      member));
+      member, cause));
 }
 
 // It serves meanwhile.
@@ -243,6 +264,20 @@ cluster::Status retire(const Contact& contact, const cluster::Address& member) {
     return contact.ask(member, server::Dissolve{}).status;
   } catch (const Unavailable&) {
     give_up_dissolving(member.name);
+  }
+}
+
+// The member checked the files that it had open, which may no longer have been the folder's.
+void require_what_was_served(const Folder& database, const cluster::Address& self,
+                             const cluster::Status& status) {
+  const auto served = std::ranges::find(status.members, self, &cluster::MemberStatus::address);
+  try {
+    PosixDisk disk(database.directory(), PosixDisk::Access::read);
+    storage::require_paired(disk, /*member=*/true);
+    if (outline_of_log(disk).commit < served->commit) throw Corrupt("it lacks commits");
+  } catch (const Error& error) {
+    give_up_dissolving(self.name,
+                       fmt::format(", since its folder is not what it served ({})", error.what()));
   }
 }
 
@@ -357,7 +392,7 @@ std::string force_cluster(const fs::path& folder, bool anyway) {
   const cluster::Address self = MemberFile::read(database.directory()).self;
   require_stopped(database);
   const std::vector<server::Overview> running = require_nobody_serves(database);
-  if (!anyway) require_best_copy(database, running);
+  anyway ? give_up_damaged_log(database) : require_best_copy(database, running);
   database.adopt(/*new_history=*/true);
   MemberFile::remove(database.directory());
   make_first_member(database, self);
@@ -392,6 +427,7 @@ std::string dissolve_cluster(const fs::path& folder) {
     std::this_thread::sleep_for(20ms);
   }
   const Descriptor turn = require_stopped(database);  // And so has its etcd.
+  require_what_was_served(database, self, status);
   if (!standbys.empty() && retire(contact, standbys.back()).term != status.term) {
     give_up_dissolving(standbys.back().name);
   }

@@ -226,6 +226,23 @@ class RottedLog : public ClusterStage {
     }
     node.sound = false;
   }
+  // Gives the addresses of four groups that every start must read.
+  std::vector<std::uint64_t> write_and_cut_power() {
+    std::vector<std::uint64_t> addresses;
+    for (const char* value : {"1", "2", "3", "4"}) {
+      addresses.push_back(log_of(a).forced.address);
+      write(p, value);
+    }
+    for (Node& node : members()) {
+      stall_disk(node, [](const SimDisk::Operation& operation) {
+        return operation.name == "pages/images";
+      });
+    }
+    pass(1100ms);  // Their marks move.
+    stop_all();
+    heal();
+    return addresses;
+  }
   // Gives the address of a group that `c` lacks.
   std::uint64_t write_without_c() {
     drop(c);
@@ -292,18 +309,7 @@ TEST_F(RottedLog, KB13AtItsEndIsNoticedThoughItsMarkCouldNotBeRenamed) {
 }
 
 TEST_F(RottedLog, MA4OfTwoMembersIsMendedByTheThirdAfterAPowerCut) {
-  std::vector<std::uint64_t> addresses;
-  for (const char* value : {"1", "2", "3", "4"}) {
-    addresses.push_back(log_of(a).forced.address);
-    write(p, value);
-  }
-  for (Node& node : members()) {
-    stall_disk(
-        node, [](const SimDisk::Operation& operation) { return operation.name == "pages/images"; });
-  }
-  pass(1100ms);  // Their marks move.
-  stop_all();
-  heal();
+  const auto addresses = write_and_cut_power();
   rot(b, addresses[0]);
   rot(c, addresses[2]);
   b.start();
@@ -313,6 +319,18 @@ TEST_F(RottedLog, MA4OfTwoMembersIsMendedByTheThirdAfterAPowerCut) {
   ASSERT_TRUE(soon([&] { return cluster.whole(); }, 10s));
   EXPECT_EQ(truth(p), "4");
   for (const Node* node : {&b, &c}) EXPECT_GT(notes(*node, "log mended"), 0);
+}
+
+TEST_F(RottedLog, NA4ThatReadsAgainLeavesNoDoubt) {
+  const std::uint64_t address = write_and_cut_power().front();
+  for (Node* node : {&b, &c}) {
+    rot(*node, address);
+    node->start();
+    pass(3s);
+    rot(*node, address);  // That undoes it.
+  }
+  a.start();
+  EXPECT_TRUE(soon([&] { return cluster.whole(); }, 10s));
 }
 
 TEST_F(RottedLog, AtItsEndIsSentAgain) {

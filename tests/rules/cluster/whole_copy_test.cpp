@@ -27,6 +27,17 @@ class WholeCopy : public ClusterStage {
     for (Node* node : {&a, &b}) ASSERT_EQ(node->vouch(), std::nullopt);
     ASSERT_TRUE(soon([&] { return anyone_serves(); }));
   }
+  // As if `b` could not read that stretch just then.
+  void spoil_on_the_way() {
+    intercept<cluster::Copy>(b, c, [&](cluster::Copy copy) {
+      if (!copy.piece || copy.piece->file != "pages/images" ||
+          !std::ranges::search(copy.piece->bytes.bytes(), bytes_of(keel)))
+        return Fate::pass;
+      copy.piece->bytes = Buffer::copy(std::vector<std::byte>(copy.piece->bytes.size()));
+      c.process().post([copy](auto& member, Time now) { member.on_message("b", copy, now); });
+      return Fate::lose;
+    });
+  }
   void expect_whole_copy() {
     ASSERT_TRUE(soon([&] { return cluster.whole(); }, 30s));
     pass(5s);
@@ -64,28 +75,45 @@ TEST_F(WholeCopy, KA13GivesWayIfNobodyCouldServeAndTheReceiverHasNothingToLose) 
 }
 
 TEST_F(WholeCopy, KA13IsMendedIfItsSenderMisreadABlockAfterItsCheck) {
-  bool spoilt = false;
-  intercept<cluster::Copy>(b, c, [&](cluster::Copy copy) {
-    if (!copy.piece || copy.piece->file != "pages/images" ||
-        !std::ranges::search(copy.piece->bytes.bytes(), bytes_of(keel)))
-      return Fate::pass;
-    spoilt = true;
-    copy.piece->bytes = Buffer::copy(std::vector<std::byte>(copy.piece->bytes.size()));
-    c.process().post([copy](auto& member, Time now) { member.on_message("b", copy, now); });
-    return Fate::lose;
-  });
+  spoil_on_the_way();
   c.start();
   expect_whole_copy();
-  EXPECT_TRUE(spoilt);
+  EXPECT_GT(notes(c, "pages mended"), 0);
+  heal();
+}
+
+TEST_F(WholeCopy, NA7IsSentOnceItsSenderHasReplacedARottedJournal) {
+  for (Node* node : {&a, &b}) {
+    for (const std::string& name : node->image().disk->list("state")) {
+      if (name.starts_with("state/journal")) node->disk().contents(name)[20] ^= std::byte{1};
+    }
+  }
+  c.start();
+  expect_whole_copy();
+}
+
+TEST_F(WholeCopy, NA2LetsNoMachineBeLostUntilItsReceiverHasReadIt) {
+  c.before_disk = [this](const SimDisk::Operation& operation) {
+    if (operation.kind == SimDisk::Operation::Kind::read && operation.name == "pages/images")
+      pass(100ms);
+    return false;
+  };
+  spoil_on_the_way();
+  c.start();
+  while (!a.status().can_lose_one && notes(c, "pages mended") == 0) pass(10ms);
+  EXPECT_GT(notes(c, "pages mended"), 0);
   heal();
 }
 
 TEST_F(WholeCopy, KD13EndsThoughItsSendersRestartAndItsLinksLosePieces) {
-  int pieces = 0;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> lost;
   for (const Node* from : {&a, &b}) {
     intercept<cluster::Copy>(*from, c, [&](const cluster::Copy& copy) {
       const bool held_up = copies(c) <= 3 && copy.number > 0;
-      return copy.piece && (held_up || ++pieces % 7 == 0) ? Fate::lose : Fate::pass;
+      const auto is_lost_once = [&] {
+        return copy.number % 7 == 1 && lost.emplace(copy.sending, copy.number).second;
+      };
+      return copy.piece && (held_up || is_lost_once()) ? Fate::lose : Fate::pass;
     });
   }
   c.start();

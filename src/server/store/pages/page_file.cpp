@@ -199,6 +199,23 @@ std::vector<Image> PageFile::scan(Slabs::Index slab, std::uint64_t bytes_per_rea
   return images;
 }
 
+bool PageFile::predates(const ImageAddress& address) {
+  constexpr std::uint64_t most_zeroed_by_damage = 128 << 10;
+  const Location at = address.location;
+  const auto overlaps = [&](const ImageAddress& other) {
+    return other.location.offset() < at.end() && at.offset() < other.location.end() &&
+           (other.id != address.id || other.commit != address.commit);
+  };
+  const std::uint64_t slab = identity_.slab_bytes;
+  if (!scan(at.offset() / slab, slab, overlaps).empty()) return true;
+  const std::uint64_t end = round_up(at.end());
+  if (end < most_zeroed_by_damage) return false;
+  Blocks memory;
+  const auto bytes = memory.get(most_zeroed_by_damage);
+  return try_read(std::array{File::Read{end - bytes.size(), bytes}}) &&
+         std::ranges::count(bytes, std::byte{}) == std::ssize(bytes);
+}
+
 std::uint64_t PageFile::stored_size(const Image& image) {
   if (image.page.size() == 0) return 0;
   return round_up(frame_header + image_header + image.page.size(), Location::unit);
@@ -238,6 +255,9 @@ Progress PageFile::write(Stream stream, std::span<const Image> images, Slabs::In
 void PageFile::force() {
   file_->force();
   if (force_failed_) throw DiskError(fmt::format("cannot force {}", disk_.path(name)));
+  if (disk_.fingerprint(name) != fingerprint_) {
+    throw DiskError(disk_.path(name) + " was replaced while it was in use");
+  }
 }
 
 // Linux tells each open file of lost writes once, and force() must not miss that.

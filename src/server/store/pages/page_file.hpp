@@ -58,6 +58,8 @@ class PageFile {
   [[nodiscard]] std::optional<Page> read_again(const ImageAddress& address);
   [[nodiscard]] Duration read_delay() const { return read_delay_.mean(); }
   [[nodiscard]] bool disk_works();
+  // For an image that cannot be read: whether the file looks as if it was never written there.
+  [[nodiscard]] bool predates(const ImageAddress& address);
   [[nodiscard]] std::string describe_damage(const ImageAddress& address) const;
   // The intact and readable images in a slab for which `wanted` holds.
   [[nodiscard]] std::vector<Image> scan(Slabs::Index slab, std::uint64_t bytes_per_read,
@@ -91,6 +93,7 @@ class PageFile {
   Disk& disk_;
   const Identity identity_;
   const std::unique_ptr<File> file_;
+  const std::uint64_t fingerprint_ = disk_.fingerprint(name);
   const std::uint64_t size_found_;
   std::uint64_t size_needed_ = 0;
   Slabs slabs_;

@@ -117,6 +117,8 @@ std::optional<StorePiece> LiveCopy::read_piece() {
   if (size > 0) {
     const auto file = parts_.disk.open(stretch.file);
     if (!file) {
+      if (stretch.file == PageFile::name)
+        throw Corrupt(parts_.disk.path(stretch.file) + " is missing");
       stretches_.pop_front();
       return std::nullopt;
     }

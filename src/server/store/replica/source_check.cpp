@@ -90,7 +90,9 @@ void SourceCheck::check_journal() const {
     try {
       return read_journal(parts_.disk, root, [](const JournalEntry& /*entry*/) {});
     } catch (const Corrupt&) {
-      if (parts_.checkpoints.root().journal == root.journal) throw;
+      if (parts_.checkpoints.root().journal != root.journal) continue;
+      parts_.checkpoints.note_damage();
+      throw;
     }
   }
 }

@@ -7,6 +7,7 @@ namespace strake::storage {
 // receiver's files, so unnoticed rot on one disk would otherwise spread to every member.
 //
 // 1. Damage to the journal or the log fails the check, since the copy would not open.
+//    A damaged journal is then written anew.
 // 2. Damaged pages and receipts are mended from the other members first, the receiver included.
 // 3. Whoever asked for the check judges what is left.
 class SourceCheck {

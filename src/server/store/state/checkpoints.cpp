@@ -144,7 +144,9 @@ bool Checkpoints::write(const ReplayPoint& replay, const LogWriter& log,
   while (ledger_.receipts().file(receipts_per_file, receipts_through_, is_in_log_folder_,
                                  from_free_space(disk_))) {
   }
-  return write_either(replay, log, draft_is_ready() || has_grown(eighths_when_overgrown));
+  return write_either(
+      replay, log,
+      damaged_.exchange(false) || draft_is_ready() || has_grown(eighths_when_overgrown));
 }
 
 bool Checkpoints::has_grown(std::uint64_t eighths) const {

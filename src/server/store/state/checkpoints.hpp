@@ -43,6 +43,9 @@ class Checkpoints {
   bool draft(std::size_t extents, Duration most_age);
   // Whether only write() is needed to complete it.
   [[nodiscard]] bool draft_is_ready() { return draft_ && draft_->left.empty(); }
+  // From any thread. The next checkpoint is due, and replaces the journal if there is room.
+  void note_damage() { damaged_ = true; }
+  [[nodiscard]] bool is_damaged() const { return damaged_; }
   // How long ago the journal was last read or written whole.
   [[nodiscard]] Duration age() { return disk_.steady_now() - whole_at_; }
 
@@ -121,6 +124,7 @@ class Checkpoints {
   std::uint64_t gathered_mends_ = 0;
 
   std::atomic<std::uint64_t> saved_mends_ = 0;
+  std::atomic<bool> damaged_ = false;
   std::atomic<bool> is_in_log_folder_ = false;
   std::atomic<std::uint64_t> room_ = 0;
   std::atomic<std::uint64_t> journal_size_ = 0;
