@@ -196,6 +196,20 @@ TEST_F(Reruns, DoNotApplyToACommitByHand) {
   EXPECT_EQ(db.outcome(tx.id()).outcome, Outcome::aborted);
 }
 
+TEST_F(Reruns, LeaveNothingUnderTheIdsOfARunThatLost) {
+  std::vector<ObjectId> made;
+  db.update([&](Transaction& tx) {
+    made.push_back(tx.create_near(counter, bytes_of("new")));
+    if (runs == 0) interfere(tx);
+    count(tx);
+  });
+  ASSERT_GT(made.size(), 1U);
+  other.view([&](View& view) {
+    EXPECT_EQ(std::ranges::count_if(made, [&](ObjectId id) { return view.contains(id); }), 1);
+    EXPECT_TRUE(view.contains(made.back()));
+  });
+}
+
 TEST_F(Reruns, ShareAGivenId) {
   const TransactionId id = db.new_transaction_id();
   const auto body = [&](Transaction& tx) {

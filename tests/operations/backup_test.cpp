@@ -155,6 +155,7 @@ TEST_F(Backup, ThatIsDamagedNeitherVerifiesNorRestores) {
       SCOPED_TRACE(at);
       flip_byte(path, at);
       expect_refusal(path);
+      EXPECT_THAT(run_strake({"verify", backup}), fails(corrupt, " at byte "));
       write_file(path, sound.substr(0, at));
       expect_refusal(path);
       write_file(path, sound);
