@@ -266,3 +266,61 @@ is shorter than a check, so it shows only how one begins.
 
 When the peers were tuned, PostgreSQL with a row per run saturated at 11,000 transactions a second with 16 and 12 connections, or 8 and 10.
 Valkey saturated at 14,000 with 4 I/O threads, and at 12,000 with 6 threads and 24 and 16 connections.
+
+## Earlier builds
+
+The manual of 0.3.0 had these beside its own figures.
+
+| | `e4c39d0` did, % |
+|---|---|
+| `yard`, three runs | 100 |
+| `spatial` | 35-38 |
+| `share`† | 23-28 |
+| `roam` | 23-27 |
+| `tangle` | 24-26 |
+| `keys` | 1-19 |
+
+The last column is the previous release, in [three earlier runs](32-six-kinds-of-day.md) on this hardware with other warm-ups.
+`keys` collapsed, although an earlier build [did all of its work](91-measuring-the-release.md#at-peak) in shorter runs. The cause is not known.
+
+### Beside other systems
+
+`yard --checks 0`, for 5 s after 3 s of warm-up. [Peers](../docs/peers.md) has the method. The systems did not take turns, and Strake ran 90 minutes after the rest.
+
+| | Edit p99 at peak | At twice peak | Highest load carried in every run |
+|---|---|---|---|
+| Strake | 3.7 | 4.7 | 2; more was not measured |
+| The previous release, `e4c39d0` | 3.5 | 6.2 | 2; and 3 in two runs of three |
+| The baseline, `f7d88ec` | 7.9, 6.2, 5.9 | 25, 14, 12 | 1 |
+| Valkey | | | 0.4 |
+| PostgreSQL | | | 0.3 |
+| The floor | 1.2 | | 8; and 12 in two runs of three |
+
+| Store | Headroom | Runs | View p99 | Edit p99 | Server µs | Client µs | Above that |
+|---|---|---|---|---|---|---|---|
+| The previous release, `e4c39d0` | 2 | 1 | 1.4 | 6.2 | 53 | 146 | It carried 3 in two runs of three, and 4 in none |
+| The baseline, `f7d88ec` | 1 | 3 | 1.7 | 6.2 | 81 | 206 | It carried 2 in one run of three |
+
+### Not measured at `9ff28e8a`
+
+| | Target | Earlier builds |
+|---|---|---|
+| T4 | A 20-minute check among open transactions at most doubles edit p99 | Met by 0.1 |
+| T5 | A design check reads 5 million objects a second, and half that at peak | 0.1 met it only at peak |
+| T6 | Ten minutes on a disk of 500 writes and 200 MB a second | Missed, if the file system's journal counts |
+| T7 | A silent client delays a writer by at most 1 s, or 10 s if it holds a lock | Met by 0.1 |
+| T8 | A commit within 5 s of a restart, and usual waits within 30 s | Met by 0.1. [Missed at 3 billion objects](89-stalls-at-full-size.md): 6.4 s |
+| T9 | T1 with 32 GB of data in 4 GiB | [Missed](89-stalls-at-full-size.md): edit p99 9.2 |
+| T10 | 10,000 clients at three times peak; up to 999 client machines | [Missed](89-stalls-at-full-size.md): they are carried at peak, but not at twice that |
+| T11 | In overload, 80% of the best throughput, and recovery within 10 s | Met by 0.1 |
+| T12 | After 30 minutes, disk use within 1.5 times the data, and 2 bytes written for each of log | 0.1 met the first, and wrote 2.3 |
+| T13 | Cached reads within 50 ns; 2 million objects loaded and 500,000 locks granted a second | Met by 0.1, except for scattered reads |
+| T15 | A cold client 30 ms away follows 60 links in 6 round trips, and looks up 200 keys in 4 | |
+| T16 | 300 edits a second of one object, with p99 within 20 | |
+| T18 | A cluster adds at most a round trip and 2 ms to edit p99 | [Missed](78-the-cluster-on-five-machines.md) |
+| T19 | Commits pause at most 1.5 s if the primary fails, 0.3 s for a standby, and 0.2 s for a switchover | [Not in every run](79-failovers-at-peak.md): 0.95-2.0, up to 0.36 and up to 0.26 s |
+| T20 | A new member copies 200 MB/s, and edit p99 at most doubles | [Missed](79-failovers-at-peak.md) for p99 |
+| T21 | A cache on disk spares a restarted tool from fetching again | |
+| T25 | An archive on the same disk adds at most 30% to edit p50 | [At the limit](54-where-the-archives-time-went.md) |
+| T26 | One object takes 70% of one write for each round trip and force | |
+| T27 | T1 and T8 at 3 billion objects, and copies at half the speed of `cp` | [Missed](89-stalls-at-full-size.md): edit p99 8.0 |

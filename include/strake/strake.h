@@ -9,11 +9,11 @@
  *            comment says so, or the size or count that goes with it is zero.
  *
  * Handles    are not addresses. One that is null, closed or of another kind gives STRAKE_MISUSE.
- *            End each with strake_close(), in any order.
+ *            End each with strake_close(), in any order. That alone accepts null.
  *
  * Threads    Any number may use a database at once. Any other handle is for one call at a time, and
  *            a transaction counts as one with its scans: a second call gets STRAKE_MISUSE. But any
- *            thread may close any handle at any time.
+ *            thread may close any handle at any time, unless it was only lent to a callback.
  *
  * Forks      In a child, the parent's handles give STRAKE_MISUSE, and closing them harms nothing.
  *
