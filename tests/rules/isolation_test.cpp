@@ -128,6 +128,24 @@ TEST_F(Scans, InAnUpdateHoldWritersOfTheFileBack) {
   EXPECT_TRUE(write.done_within(100ms));
 }
 
+TEST_F(Scans, NB1HoldBackAWriterThatLockedItsIdBeforeTheFileExisted) {
+  const auto first_of_a_new_file = [&](std::string_view name) {
+    const FileId made = c.db.update([&](Transaction& txn) { return txn.create_file(name); });
+    return fmt::underlying(a.db.update([&](Transaction& txn) { return txn.create(made, {}); }));
+  };
+  const std::uint64_t one = first_of_a_new_file("one");
+  const ObjectId coming{(2 * first_of_a_new_file("two")) - one};
+  Transaction writer = a.db.begin();
+  EXPECT_THROW(std::ignore = writer.read_for_update(coming), NotFound);
+  const FileId three = c.db.update([](Transaction& txn) { return txn.create_file("three"); });
+  ASSERT_EQ(count(writer, three), 0U);
+  ASSERT_EQ(writer.create(three, {}), coming);
+  Transaction scanner = b.db.begin();
+  ASSERT_EQ(count(scanner, three), 0U);
+  writer.commit();
+  EXPECT_THROW((scanner.create(three, {}), scanner.commit()), Conflict);
+}
+
 TEST_F(Scans, InAViewHoldNobodyBack) {
   View view = a.db.begin_view();
   ASSERT_EQ(count(view, file), 2U);

@@ -141,6 +141,11 @@ bool Transactions::add_step(Transaction& transaction, Transaction::Step step) {
   std::erase_if(step.wanted, [&](const Transaction::Wanted& wanted) {
     const Lock* held = transaction.lock_on(wanted.granule);
     if (held == nullptr || !held->covers(wanted.lock)) return false;
+    // It has no intention on the file if it locked the page before that belonged to one.
+    if (!wanted.lock.write.empty() && wanted.granule.level == Level::page) {
+      const Lock* on_file = transaction.lock_on(above(wanted.granule).back());
+      if (on_file == nullptr || !on_file->covers(wanted.lock.intention())) return false;
+    }
     confirm(transaction, wanted.granule, wanted.lock);
     return true;
   });
