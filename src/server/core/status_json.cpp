@@ -132,9 +132,11 @@ Json problems(const StoreStatus& store, const HostReport& host) {
   Json list = host.problems;
   if (!store.damage.empty()) list.push_back(store.damage);
   if (store.disk_full) list.push_back("the disk is full, so commits are refused; free some space");
-  if (store.revision_bytes > store.revision_limit / 5 * 4) {
+  if (store.largest_revision && store.revision_bytes > store.revision_limit / 5 * 4) {
     list.push_back(
-        "revisions keep over 80% of `revision-limit`, or of what the disk has room for; drop one");
+        fmt::format("revisions keep over 80% of `revision-limit`, or of what the disk has room "
+                    "for; drop one. The largest is {:?}, of account {}",
+                    store.largest_revision->revision.name, store.largest_revision->account));
   }
   return list;
 }

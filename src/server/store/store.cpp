@@ -207,7 +207,10 @@ StoreStatus Store::status() const {
           .revisions = revised.all.size(),
           .revision_bytes = revised.bytes,
           .revision_limit = std::min(revised.limit, revised.bytes + state.space.room_for_pages()),
-          .kept_image_bytes = state.contents.index.kept_bytes()};
+          .kept_image_bytes = state.contents.index.kept_bytes(),
+          .largest_revision = revised.all.empty() ? std::nullopt
+                                                  : std::optional(*std::ranges::max_element(
+                                                        revised.all, {}, &RevisionInfo::bytes))};
 }
 
 }  // namespace strake

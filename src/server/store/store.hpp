@@ -121,6 +121,7 @@ struct StoreStatus {
   std::uint64_t revision_bytes = 0;
   std::uint64_t revision_limit = 0;    // Or what the disk has room for, if that is less.
   std::uint64_t kept_image_bytes = 0;  // What they take of the page file so far.
+  std::optional<RevisionInfo> largest_revision{};
 };
 
 // Told how far a long job has come, in any unit.

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include <fmt/core.h>
+#include <strake/database.hpp>
 
 #include "cli/server_call.hpp"
 #include "folder/errors.hpp"
@@ -50,6 +51,17 @@ void AccountAdmin::revoke(const std::string& name) {
       net::is_account_name(name) ? ask({AccountRequest::Kind::find, name}).salt : std::nullopt;
   if (!salt || !(ask({AccountRequest::Kind::revoke, name, *salt}).changed || in_doubt_))
     report_no_account(name);
+}
+
+Holdings AccountAdmin::holdings() {
+  const std::optional<net::Address> address = open();
+  if (!address) return stopped_.value().holdings();
+  const Accounts accounts = folder_.accounts();
+  if (accounts.by_name.empty()) throw Denied("no account remains");
+  Database server =
+      Database::connect(folder_.url(accounts.by_name.begin()->first, *address).to_string(),
+                        {.timeout = clusters_patience, .label = "strake user revoke"});
+  return {server.check_outs(), server.revisions()};
 }
 
 void AccountAdmin::replace_keys() {

@@ -57,6 +57,25 @@ void print_url(net::Url url, const Folder& folder, const std::optional<std::stri
   write_output(url.to_string() + '\n');
 }
 
+void name_what_remains(AccountAdmin& admin, const std::string& account) try {
+  const Holdings all = admin.holdings();
+  for (const CheckOut& one : all.check_outs) {
+    if (one.account != account) continue;
+    fmt::print(stderr, "Its check-out {} remains, until `strake check-out forget`: {}\n",
+               one.number, printable(one.label));
+  }
+  for (const RevisionInfo& one : all.revisions) {
+    if (one.account != account) continue;
+    fmt::print(stderr, "Its revision remains, until `strake revision drop`: {}\n",
+               printable(one.revision.name));
+  }
+} catch (const std::exception& error) {
+  fmt::print(stderr,
+             "strake: it is revoked, but look for what remains of it in `strake check-out list` "
+             "and `strake revision list`: {}\n",
+             printable(error.what()));
+}
+
 // A change holds whatever becomes of the archive, since a revocation must not wait for a repair.
 // One that fails may be repeating a command that was killed.
 void change_accounts(const Folder& database, const std::function<void(AccountAdmin&)>& change) {
@@ -172,7 +191,10 @@ void list_users(const std::string& folder) {
 }
 
 void revoke_user(const std::string& folder, const std::string& account) {
-  change_accounts(Folder(folder), [&](AccountAdmin& admin) { admin.revoke(account); });
+  change_accounts(Folder(folder), [&](AccountAdmin& admin) {
+    admin.revoke(account);
+    name_what_remains(admin, account);
+  });
 }
 
 }  // namespace strake::cli

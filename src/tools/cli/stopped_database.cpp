@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "cli/streams.hpp"
+#include "core/check_out_page.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "net/crypto.hpp"
 #include "runtime/archive_wait.hpp"
@@ -54,6 +55,16 @@ StoppedDatabase::State StoppedDatabase::migrate() {
   server::require_no_proof_in_archive(folder_, store_);
   folder_.add_checksum();
   return {store_.history(), store_.newest().commit(), store_.accounts().value().revision};
+}
+
+Holdings StoppedDatabase::holdings() {
+  Holdings all{.revisions = store_.revisions().all};
+  if (store_.head(check_out_page) == 0) return all;
+  const Page page = store_.read(check_out_page, store_.newest(), /*bulk=*/false);
+  for (const auto& [slot, one] : core::read_check_outs(page)) {
+    all.check_outs.push_back({one.number, one.account, one.label});
+  }
+  return all;
 }
 
 // The record decides. Until it is durable the new keys are only a draft, and if that is left behind

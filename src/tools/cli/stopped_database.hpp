@@ -1,4 +1,6 @@
 #pragma once
+#include <strake/check_out.hpp>
+
 #include "accounts/account_request.hpp"
 #include "folder/folder.hpp"
 #include "runtime/archive_hooks.hpp"
@@ -6,6 +8,12 @@
 #include "store/store.hpp"
 
 namespace strake::cli {
+
+// What accounts keep in a database, even once they are revoked.
+struct Holdings {
+  std::vector<CheckOut> check_outs;  // Perhaps with only their numbers, accounts and labels.
+  std::vector<RevisionInfo> revisions;
+};
 
 // A database that has no server, opened in this process to change its accounts or keys. A server
 // that starts meanwhile waits. Calls throw what would stop a server's start.
@@ -24,6 +32,7 @@ class StoppedDatabase {
   [[nodiscard]] AccountAnswer carry_out(const AccountRequest& request);
   // Brings it to this release's format, as a server's start would.
   [[nodiscard]] State migrate();
+  [[nodiscard]] Holdings holdings();
   // Ends every URL.
   void replace_keys();
   // Gives the archive the changes.
