@@ -12,4 +12,5 @@
 
 **Cost.** One more look at the page index for each page that comes from the disk in a batch.
 
-**Left.** A reply is bounded, at about 110 MiB with all that it may follow, but replies in the making are not all counted against `--memory`. That is U4.
+**All replies together.** That left about 110 MiB for each reply in the making. Past its first MiB, each now draws on one room of a sixteenth of `--memory`, which had counted only hints that waited for the
+disk. With no room it withholds its other pages. So each thread can pass the room by one MiB and one batch or page. The same test covers this, and failed before.

@@ -190,6 +190,19 @@ TEST_F(Gathering, SoAreThePagesThatUpkeepLooksAt) {
     EXPECT_LT(looked_at, 17 * limits::mib);
     EXPECT_EQ(named.pages.back().standing, Standing::withheld);
   }
+
+  // Nor may they pass the room that all replies share, which each gives back.
+  server.options.core.waiting_image_bytes = 4 * limits::mib;
+  restart_after([] {});
+  for (int i = 0; i < 3; ++i) {
+    const protocol::Pages named =
+        pages_of({.bulk = true, .pages = std::vector(limits::pages_per_fetch, absent)});
+    looked_at = 0;
+    for (const PageReply& page : named.pages) looked_at += page.size;
+    EXPECT_GT(looked_at, 3 * limits::mib);
+    EXPECT_LT(looked_at, 5 * limits::mib);
+    std::ignore = truth(p);  // It is in memory from now on.
+  }
 }
 
 TEST_F(Gathering, ADamagedPageIsLeftOutOfWhatIsReached) {

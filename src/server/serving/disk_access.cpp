@@ -4,15 +4,12 @@
 #include <utility>
 
 #include "core/host_services.hpp"
-#include "model/limits.hpp"
 
 namespace strake::serving {
 namespace {
 
 // Far less than any client waits for a reply. It asks again for what it still wants.
 constexpr Duration time_for_extras = std::chrono::milliseconds(500);
-// As much as a fetch may name. So wide hints cannot keep a seek or a chain from its pages.
-constexpr std::size_t always_afforded = limits::pages_per_fetch * limits::page;
 
 }  // namespace
 
@@ -39,10 +36,6 @@ void DiskAccess::wait_for(const std::function<void()>& read, std::span<const Pag
   if (failure) std::rethrow_exception(failure);
 }
 
-bool DiskAccess::affords_extras(std::size_t kept) {
-  const std::size_t all = room_.taken += kept - std::exchange(taken_, kept);
-  return kept <= always_afforded ||
-         (all <= room_.capacity && host_.now() - began_ < time_for_extras);
-}
+bool DiskAccess::has_time_for_extras() const { return host_.now() - began_ < time_for_extras; }
 
 }  // namespace strake::serving

@@ -21,7 +21,7 @@ constexpr std::size_t usual_pages = 100;
 
 bool Extras::is_full() const {
   return pages_.size() >= most_extra_pages || bytes_read_ >= most_bytes_read ||
-         waits_ >= most_waits || spent_;
+         waits_ >= most_waits || spent_ || !source_.has_room();
 }
 
 bool Extras::load_from_memory(PageId page) {

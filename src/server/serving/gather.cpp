@@ -105,7 +105,7 @@ bool find_images(PageSource& source, bool bulk, Items& items) {
   for (Item& item : items) {
     assess(source, bulk, item);
     if (item.to_send.empty() || !room.is_left_for(item)) continue;
-    if (source.kept_bytes() >= PageSource::most_image_bytes) continue;
+    if (source.kept_bytes() >= PageSource::most_image_bytes || !source.has_room()) continue;
     item.image = source.find(item.request.page);
     if (item.image != nullptr) {
       room.take(item, choose_objects(item));
@@ -168,9 +168,9 @@ bool add_extras(PageSource& source, const protocol::Fetch& fetch, bool may_guess
 
 // Each step is taken for every page before the next, so that their memory misses overlap.
 std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& gathering,
-                                      PageId page_limit, DiskAccess* disk) {
+                                      PageId page_limit, ImageRoom& room, DiskAccess* disk) {
   const protocol::Fetch& fetch = gathering.fetch;
-  PageSource source(store, gathering.state, fetch.bulk, disk);
+  PageSource source(store, gathering.state, fetch.bulk, disk, &room);
   protocol::Pages pages{.page_limit = page_limit};
   Items items;
   list_outdated(source, fetch.pages, pages.pages, false, items);
@@ -186,13 +186,13 @@ std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& 
 }  // namespace
 
 protocol::Pages gather(Store& store, const coherence::Gathering& gathering, PageId page_limit,
-                       DiskAccess& disk) {
-  return *gather(store, gathering, page_limit, &disk);
+                       ImageRoom& room, DiskAccess& disk) {
+  return *gather(store, gathering, page_limit, room, &disk);
 }
 
 std::optional<protocol::Pages> try_gather(Store& store, const coherence::Gathering& gathering,
-                                          PageId page_limit) {
-  return gather(store, gathering, page_limit, nullptr);
+                                          PageId page_limit, ImageRoom& room) {
+  return gather(store, gathering, page_limit, room, nullptr);
 }
 
 }  // namespace strake::serving

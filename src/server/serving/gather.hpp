@@ -9,10 +9,10 @@ namespace strake::serving {
 // The reply to a fetch, with nothing yet tracked. Named pages past limits::reply_bytes are
 // withheld. Throws SnapshotExpired, or an Error if a page cannot be read.
 [[nodiscard]] protocol::Pages gather(Store& store, const coherence::Gathering& gathering,
-                                     PageId page_limit, DiskAccess& disk);
+                                     PageId page_limit, ImageRoom& room, DiskAccess& disk);
 // Likewise, but gives nothing where that would wait for the disk.
 [[nodiscard]] std::optional<protocol::Pages> try_gather(Store& store,
                                                         const coherence::Gathering& gathering,
-                                                        PageId page_limit);
+                                                        PageId page_limit, ImageRoom& room);
 
 }  // namespace strake::serving

@@ -6,6 +6,23 @@
 
 namespace strake::serving {
 
+bool PageSource::reserve(std::size_t bytes) {
+  const std::size_t wanted = bytes > always_afforded ? bytes : 0;
+  if (room_ == nullptr || (wanted == 0 && taken_ == 0)) return wanted == 0;
+  const std::size_t all = room_->taken += wanted - std::exchange(taken_, wanted);
+  return wanted == 0 || all <= room_->capacity;
+}
+
+std::span<const PageId> PageSource::first_batch(std::span<const PageId> pages) {
+  std::size_t count = store_.fitting(pages, state_, always_afforded);
+  for (std::size_t bytes = 2 * always_afforded;
+       count < pages.size() && bytes <= most_image_bytes && reserve(kept_bytes_ + bytes);
+       bytes *= 2) {
+    count = store_.fitting(pages, state_, bytes);
+  }
+  return pages.first(count);
+}
+
 const Page* PageSource::keep(Page image) {
   kept_bytes_ += image.size();
   return &kept_.emplace_front(std::move(image));

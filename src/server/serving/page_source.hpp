@@ -14,13 +14,21 @@ class PageSource {
   // Each image may have to be built, and is kept until the reply is made.
   static constexpr std::size_t most_image_bytes = 2 * limits::upkeep_per_fetch * limits::page;
 
-  // With no `disk`, it may not wait.
-  PageSource(Store& store, const Snapshot& state, bool bulk, DiskAccess* disk)
-      : store_(store), state_(state), bulk_(bulk), disk_(disk) {}
+  // With no `disk`, it may not wait. With no `room`, it has only what every reply is afforded.
+  PageSource(Store& store, const Snapshot& state, bool bulk, DiskAccess* disk,
+             ImageRoom* room = nullptr)
+      : store_(store), state_(state), bulk_(bulk), disk_(disk), room_(room) {}
+  PageSource(const PageSource&) = delete;
+  PageSource& operator=(const PageSource&) = delete;
+  ~PageSource() { std::ignore = reserve(0); }
 
   [[nodiscard]] bool may_wait() const { return disk_ != nullptr; }
   // Only if it may wait: whether there is time and room to do so for what the fetch does not name.
-  [[nodiscard]] bool affords_extras() { return disk_->affords_extras(kept_bytes_); }
+  [[nodiscard]] bool affords_extras() {
+    return kept_bytes_ <= always_afforded || (has_room() && disk_->has_time_for_extras());
+  }
+  // Whether it may keep another image, for all that other replies keep.
+  [[nodiscard]] bool has_room() { return reserve(kept_bytes_); }
 
   // Call before find() for several pages, so that their memory misses overlap.
   template <class Items, class PageOf>
@@ -37,9 +45,7 @@ class PageSource {
   [[nodiscard]] const Page* find(PageId page);
   [[nodiscard]] std::size_t kept_bytes() const { return kept_bytes_; }
   // The first few, which may be read together.
-  [[nodiscard]] std::span<const PageId> first_batch(std::span<const PageId> pages) const {
-    return pages.first(store_.fitting(pages, state_, most_image_bytes));
-  }
+  [[nodiscard]] std::span<const PageId> first_batch(std::span<const PageId> pages);
   // Only if it may wait. Throws an Error if one cannot be read.
   [[nodiscard]] std::vector<const Page*> read(std::span<const PageId> pages);
 
@@ -50,12 +56,19 @@ class PageSource {
   void require_unexpired() const;
 
  private:
+  // As much as a fetch may name. So wide hints cannot keep a seek or a chain from its pages.
+  static constexpr std::size_t always_afforded = limits::pages_per_fetch * limits::page;
+
+  // Makes that its share of the room, and says whether it fits.
+  [[nodiscard]] bool reserve(std::size_t bytes);
   [[nodiscard]] const Page* keep(Page image);
 
   Store& store_;
   const Snapshot& state_;
   const bool bulk_;
   DiskAccess* const disk_;
+  ImageRoom* const room_;
+  std::size_t taken_ = 0;  // Of that.
   std::forward_list<Page> kept_;
   std::size_t kept_bytes_ = 0;
 };

@@ -118,7 +118,8 @@ void Session::run(PendingReply pending_reply) {
 bool Session::try_finish(const PendingReply& pending_reply, Time began) {
   const auto& gathering = std::get<Gathering>(pending_reply.work);
   auto reply = or_failure([&]() -> std::optional<protocol::Reply> {
-    return try_gather(dependencies_.store, gathering, dependencies_.page_limit);
+    return try_gather(dependencies_.store, gathering, dependencies_.page_limit,
+                      dependencies_.images);
   });
   if (!reply) return false;
   core::Traffic& traffic = dependencies_.traffic;
@@ -142,11 +143,11 @@ void Session::finish_on_disk(const PendingReply& pending_reply, const Job::Turn&
   }
   protocol::Reply reply;
   const auto make_reply = [&](const Job::Turn& each_wait) {
-    DiskAccess disk(dependencies_.host, dependencies_.host_services, dependencies_.images,
-                    each_wait);
+    DiskAccess disk(dependencies_.host, dependencies_.host_services, each_wait);
     reply = or_failure([&]() -> protocol::Reply {
       dependencies_.store.check_images(to_check);
-      return gather(dependencies_.store, gathering, dependencies_.page_limit, disk);
+      return gather(dependencies_.store, gathering, dependencies_.page_limit, dependencies_.images,
+                    disk);
     });
   };
   if (to_check.empty()) {
