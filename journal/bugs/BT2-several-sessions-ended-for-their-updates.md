@@ -14,5 +14,5 @@ Each frees as much as before, so the pool bounds the same sum.
 
 **Cost.** None.
 
-**What remains.** Sessions are chosen by all that they hold. One whose aborts cannot free its part still ends, even if
-aborting the updates of a smaller session would do. `Known.BT2*` shows it.
+**The rest.** Sessions were still chosen by all that they held, so one with many claims ended although aborting a smaller one's updates would do. The same account and sessions are now
+first asked for what aborts alone can free. `SharedPool.BT2AbortsTheUpdateOfASmaller*` failed before.

@@ -226,6 +226,25 @@ TEST_F(SharedPool, BT2AbortsTheUpdatesOfSeveralSessionsAndKeepsTheirClaims) {
   c.rejoin();
 }
 
+TEST_F(SharedPool, BT2AbortsTheUpdateOfASmallerSessionRatherThanEndALargerOne) {
+  Actor claimer{world, "editor"};
+  Actor saver{world, "editor"};
+  const Claim claim = claim_scattered(claimer);
+  Transaction txn = saver.db.begin();
+  set(txn, objects.many.front(), "lost");
+  fill_pages(txn, 150);
+  c.retain({objects.many.front()});
+  c.isolate();
+  auto commit = saver.start_commit(txn);
+  pass(5 * moment);
+  ASSERT_FALSE(commit.done());
+  a.db.update([&](Transaction& tx) { fill_pages(tx, 150); });
+  EXPECT_THROW(commit.get(), Unavailable);
+  pass(2 * lease);
+  EXPECT_TRUE(claim.held());
+  c.rejoin();
+}
+
 TEST_F(SharedPool, BT3AbortsACommitThatCouldEnterTheLogAtOnceAndKeepsItsSession) {
   std::vector<ObjectId> ids(140);  // One on each page.
   a.db.update([&](Transaction& tx) {

@@ -153,6 +153,22 @@ TEST_F(Jams, StarveNobodyHoweverLongTheyLast) {
   EXPECT_TRUE(neighbour.done_within(static_cast<int>(size) * settings.creep));
 }
 
+TEST_F(Jams, KE5NotEvenIfRerunsKeepComing) {
+  auto neighbour = a.start([&] {
+    Transaction txn = a.db.begin();
+    return get(txn, p2);
+  });
+  RawClient loser(world, "loser");
+  // They come as fast as the line creeps.
+  for (protocol::Key key = 1; key <= size + (1s / settings.creep) && !neighbour.done(); ++key) {
+    loser.send(
+        protocol::Fetch{.key = key, .pages = {{page_of(p2), ObjectSet(serial_of(p2)), true}}},
+        {.begun = {{.key = key, .retries = 1}}});
+    pass(settings.creep);
+  }
+  EXPECT_TRUE(neighbour.done());
+}
+
 TEST_F(Jams, OutliveASessionThatLeavesTheLine) {
   crowd[size - 2].reset(Direction::to_server);
   pass(moment);

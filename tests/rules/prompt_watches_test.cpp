@@ -40,6 +40,18 @@ TEST_F(PromptWatches, EachTellsAsSoonAsItAsked) {
   EXPECT_THROW(std::ignore = a.db.watch(p, {.within = -1ms}), Misuse);
 }
 
+TEST_F(PromptWatches, KE13TheDefaultLeavesTimeForTheNewsToBeHeldUp) {
+  Watch watch = a.db.watch(p);
+  a.station.route.least_delay = a.station.route.most_delay = 40ms;
+  for (int round = 0; round < 3; ++round) {
+    b.write({p}, "first");
+    ASSERT_TRUE(watch.next(1s));
+    b.write({p}, "second");
+    // It could have been saved as the first news left.
+    EXPECT_TRUE(watch.next(200ms - 40ms));
+  }
+}
+
 TEST_F(PromptWatches, OneIsNotHeldUpByASlowOneOfItsConnection) {
   const Watch slow = a.db.watch(q);
   Watch prompt = a.db.watch(p, {.within = 0ms});

@@ -145,6 +145,14 @@ struct Core::State : Parts {
     return lasting_weight_of(session) + session.lock_weight + records * record_weight;
   }
 
+  [[nodiscard]] static std::size_t abortable_weight_of(const Session& session) {
+    std::size_t sum = 0;
+    for (const auto& [key, transaction] : session.transactions) {
+      if (transaction->phase != Transaction::Phase::logged) sum += transaction->counted.weight;
+    }
+    return sum;
+  }
+
   [[nodiscard]] std::size_t room_alone() const {
     return settings.session_share + settings.session_pool;
   }
@@ -207,10 +215,18 @@ struct Core::State : Parts {
                    std::size_t Session::* use, Time now) {
     if (total <= limit || !requester.open) return;
     std::size_t lacking = total - limit;
-    auto chosen = who_gives_way(sessions, {&requester.peer, requester.*use, 0, lacking, use});
+    Shortage shortage{&requester.peer, requester.*use, 0, lacking, use};
+    shortage.frees = [use](const Session& one) {
+      return std::min(one.*use, abortable_weight_of(one));
+    };
+    auto chosen = who_gives_way(sessions, shortage);
+    if (chosen.empty()) {  // Aborts alone will not do.
+      shortage.frees = use;
+      chosen = who_gives_way(sessions, shortage);
+    }
     if (chosen.empty()) chosen.push_back(&requester);
     for (Session* session : std::views::reverse(chosen)) {  // The greediest first.
-      const std::size_t part = std::min(lacking, session->*use);
+      const std::size_t part = std::min(lacking, shortage.frees(*session));
       const std::size_t room = session->weight - part;
       lacking -= part;
       abort_what_cannot_fit(*session, room);

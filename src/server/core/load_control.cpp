@@ -7,6 +7,8 @@
 
 namespace strake::core {
 
+constexpr Duration longest_passed_over = 1s;
+
 bool LoadControl::holds_back(Transaction& transaction) {
   const bool is_new = !std::exchange(transaction.has_asked, true);
   // Nobody may come to wait for the line: neither for its locks, nor as the update around it.
@@ -21,9 +23,10 @@ bool LoadControl::holds_back(Transaction& transaction) {
   probe<"update held back from a jam">();
   ++jammed_[*page];
   // A rerun has stood in the line once already.
-  const auto is_first_run = [](const Transaction* other) { return other->retries == 0; };
-  const auto place =
-      transaction.retries > 0 ? std::ranges::find_if(line_, is_first_run) : line_.end();
+  const auto may_pass = [&](const Transaction* other) {
+    return other->retries == 0 && transaction.began - other->began < longest_passed_over;
+  };
+  const auto place = transaction.retries > 0 ? std::ranges::find_if(line_, may_pass) : line_.end();
   places_[transaction.id()] = {line_.insert(place, &transaction), *page};
   return true;
 }

@@ -15,6 +15,7 @@ namespace strake::core {
 //    as jammed for as long as any waits there for it.
 // 3. The line moves a little in each turn of the timer, so no faster than the server serves those
 //    that have started. While many are stalled it only creeps.
+// 4. Reruns go first, but pass nobody who has waited a second. So each wait has a bound.
 class LoadControl {
  public:
   LoadControl(const Settings& settings, const LockTable& locks)

@@ -63,7 +63,8 @@ struct Settings {
   std::size_t steps_per_turn = 16384;
 
   // Watchers hear of a commit within an interval, in which all together get about `watch_notes`.
-  Duration watch_interval = 192ms;
+  // The rest of the promised fifth of a second is for a busy server to send the news.
+  Duration watch_interval = 150ms;
   std::size_t watch_notes = std::size_t{1} << 20;
   std::size_t early_news = 4096;  // Messages in an interval, for watches that want them sooner.
   std::size_t watched = std::size_t{4} << 20;  // Files and ranges of objects, in all watches.
@@ -76,7 +77,7 @@ struct Settings {
   std::size_t tracked_runs = std::size_t{16} << 20;  // Of 64 pages, in all caches together.
   std::size_t unseen_changes = 4096;  // For each session. Past that, its copies are dropped.
   std::size_t contested_objects = 1024;
-  // Replies that keep this much in all stop waiting for the disk for hints and guesses.
+  // Replies that keep this much in all take no further pages, past a MiB each.
   std::size_t waiting_image_bytes = 256 * limits::mib;
   std::size_t waiting_redo_bytes = 512 * limits::mib;
   // Past this much of that, large commits take turns to arrive.

@@ -19,6 +19,7 @@ struct ShortageAmong {
   std::size_t uncounted = 0;  // The part of that which `use` does not yet show.
   std::size_t lacking = 0;
   std::function<std::size_t(const Member&)> use;
+  std::function<std::size_t(const Member&)> frees = use;  // By giving way.
 };
 using Shortage = ShortageAmong<Session>;
 
@@ -59,7 +60,7 @@ template <class Member>
 
   std::vector<Member*> chosen;
   for (Member* member : *greediest) {
-    if (shortage.use(*member) > safe_use) chosen.push_back(member);
+    if (shortage.use(*member) > safe_use && shortage.frees(*member) > 0) chosen.push_back(member);
   }
   // Of equals, the newest has the least to lose.
   const auto rank = [&](const Member* member) {
@@ -69,7 +70,7 @@ template <class Member>
   std::size_t freed = 0;
   for (auto end = chosen.end(); end != chosen.begin();) {
     std::ranges::pop_heap(chosen.begin(), end, {}, rank);
-    freed += shortage.use(**--end);
+    freed += shortage.frees(**--end);
     if (freed >= shortage.lacking) return {end, chosen.end()};
   }
   return {};
