@@ -27,7 +27,7 @@ class TransactionId {
   std::uint64_t history = 0;   // Changes when a backup is restored.
   std::uint64_t epoch = 0;     // Changes when the server starts.
   std::uint64_t session = 0;   // Counts connections within the epoch.
-  std::uint64_t sequence = 0;  // Counts ids within the session.
+  std::uint64_t sequence = 0;  // Differs within the session, and cannot be guessed.
 
   [[nodiscard]] std::string to_string() const;
   // Reads what to_string() wrote, ignoring white space around it. Throws Misuse.

@@ -179,7 +179,7 @@ TEST_F(OwnOutcome, R9AnInnerDoubtDoesNotLendItsIdToTheUpdateAroundIt) {
   EXPECT_THAT(message, testing::HasSubstr(inner_id.to_string()));
 }
 
-TEST_F(OwnOutcome, KC9GuessedIdsCostAnUpdateOneRerun) {
+TEST_F(OwnOutcome, KC9OneIdDoesNotGiveAwayTheNext) {
   TransactionId guess = a.db.update([](Transaction& txn) { return txn.id(); });
   for (int i = 0; i < 100; ++i) {
     ++guess.sequence;
@@ -187,7 +187,7 @@ TEST_F(OwnOutcome, KC9GuessedIdsCostAnUpdateOneRerun) {
   }
   int attempts = 0;
   a.db.update([&](Transaction& txn) { set(txn, p, std::to_string(++attempts)); });
-  EXPECT_LE(attempts, 2);
+  EXPECT_EQ(attempts, 1);
 }
 
 class Nested : public Stage {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/steps.hpp"
+#include "model/sequence.hpp"
 #include "store/rig.hpp"
 #include "store/state/ledger.hpp"
 
@@ -25,6 +26,23 @@ TEST(StoreLedger, RangesMatchASetAndStayMerged) {
     }
   }
   EXPECT_EQ(verdicts.ranges.size(), 2);
+}
+
+TEST(StoreLedger, KC9RandomBitsTakeNoRoomButAreFoundWhereTheyWereKept) {
+  SimDisk disk(1);
+  storage::Ledger ledger(disk, 1);
+  std::mt19937_64 random(1);
+  for (CommitNumber commit = 1; commit <= 100; ++commit) {
+    const std::uint64_t sequence = sequences::draw(commit, random());
+    EXPECT_EQ(ledger.verdict({1, 1, 1, sequence}).outcome, Outcome::aborted);
+    ledger.add(storage::Receipt{.session = {1, 1}, .sequence = sequence, .commit = commit});
+    EXPECT_EQ(ledger.verdict({1, 1, 1, sequence}).commit, commit);
+  }
+  EXPECT_EQ(ledger.sessions_after({}).at(0).verdicts.ranges.size(), 1);
+
+  const std::uint64_t whole = sequences::draw(1, random());
+  ledger.restore({{1, 2}, {{{whole, whole}}, 101, 101}});
+  EXPECT_EQ(ledger.verdict({1, 1, 2, whole}).outcome, Outcome::committed);
 }
 
 TEST(StoreLedger, E20SequencesThatCountDownAreMergedManyAtOnce) {

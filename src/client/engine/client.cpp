@@ -4,6 +4,7 @@
 #include <strake/errors.hpp>
 
 #include "model/limits.hpp"
+#include "model/sequence.hpp"
 
 namespace strake::client {
 namespace {
@@ -169,14 +170,19 @@ std::uint64_t Client::failovers() {
 
 TransactionId Client::next_id() {
   const protocol::Witness& state = current_->session.witness();
-  return {state.history, state.epoch, current_->session.id(), ++current_->next_sequence};
+  if (++current_->ids_issued >= sequences::last_count) {
+    broken_ = true;
+    throw Unavailable("this session has used up its transaction ids; try again");
+  }
+  return {state.history, state.epoch, current_->session.id(),
+          sequences::draw(current_->ids_issued, link_->random())};
 }
 
 bool Client::issued_now(const TransactionId& id) const {
   if (!current_) return false;
   const protocol::Witness& state = current_->session.witness();
   return id.history == state.history && id.epoch == state.epoch &&
-         id.session == current_->session.id() && id.sequence <= current_->next_sequence;
+         id.session == current_->session.id();
 }
 
 void Client::require_unused(Lock& lock, const TransactionId& id) {

@@ -113,11 +113,11 @@ class Client final : private Link::Listener {
   struct Current {
     Session session;
     IdPool ids;
-    std::uint64_t next_sequence = 0;
+    std::uint64_t ids_issued = 0;
     HashSet<std::uint64_t> unused;  // Sequences from new_transaction_id() that are free to commit.
     HashSet<protocol::Key> claims;
     Feeds feeds;
-    FailureDetector failure_detector{next_sequence};
+    FailureDetector failure_detector;
   };
 
   void on_connected(Link::Attempt attempt) override;

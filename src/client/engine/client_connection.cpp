@@ -97,9 +97,8 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
     cache_.clear();
   }
   const Time greeted = search_.on_welcome(attempt);
-  // Sequences start at random, so that nobody can abort a transaction by guessing its id.
-  current_.emplace(
-      Current{.session = {cache_, welcome, greeted}, .next_sequence = link_->random() >> 24});
+  current_.emplace(Current{.session = {cache_, welcome, greeted},
+                           .failure_detector = FailureDetector(link_->random() >> 24)});
   pace_.note_handshake(now() - greeted);
   ++counters_.sessions;
   look_for_lost_claims();

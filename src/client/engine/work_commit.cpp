@@ -184,10 +184,6 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
   }
   if (!send_commit(lock, std::move(request), call)) throw_in_doubt(id_);
   if (auto* failure = std::get_if<protocol::Failure>(&*call->reply)) {
-    // Whoever asked about the id may have guessed it, and those that follow it too.
-    if (failure->cause == Cause::settled && client_.issued_now(id_)) {
-      client_.current_->next_sequence += client_.link_->random() >> 32;
-    }
     if (id_given_ && failure->cause != Cause::settled && client_.issued_now(id_)) {
       client_.current_->unused.insert(id_.sequence);
     }

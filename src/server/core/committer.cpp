@@ -9,6 +9,7 @@
 #include "base/probe.hpp"
 #include "core/add_check.hpp"
 #include "model/revision.hpp"
+#include "model/sequence.hpp"
 #include "store/handover.hpp"
 
 namespace strake::core {
@@ -338,7 +339,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   Session& session = *sessions_.find(transaction.session);
   const std::uint64_t sequence = transaction.commit_id.sequence;
   std::optional<Failure> failure;
-  if (boost::icl::contains(session.logged, sequence)) {
+  if (boost::icl::contains(session.logged, sequences::ordinal(sequence))) {
     failure = {Cause::misuse, "that transaction id has already committed; take a new one"};
   } else if (session.fenced.contains(sequence)) {
     failure = settled_as_aborted();
@@ -373,7 +374,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   transactions_.locks().certify(transaction);
   transaction.phase = Phase::logged;
   transaction.timeline.enter(Timeline::Stage::log, now);
-  session.logged.add(sequence);
+  session.logged.add(sequences::ordinal(sequence));
   check_outs_.on_logged(transaction, last_commit_ + 1);
   append(transaction, 0);
   return true;

@@ -13,6 +13,7 @@
 #include "core/revision_requests.hpp"
 #include "core/runner.hpp"
 #include "core/turns.hpp"
+#include "model/sequence.hpp"
 
 namespace strake::core {
 namespace {
@@ -391,7 +392,8 @@ class Dispatcher : private Exchange {
                      "no such transaction id has been issued; check it for a typing error"};
     }
     Session* owner = core.sessions.find(id.session);
-    if (owner == nullptr || !owner->open || boost::icl::contains(owner->logged, id.sequence))
+    if (owner == nullptr || !owner->open ||
+        boost::icl::contains(owner->logged, sequences::ordinal(id.sequence)))
       return std::nullopt;
     if (!owner->fenced.contains(id.sequence) && !charge_for_fence(*owner)) {
       return Failure{Cause::unavailable,

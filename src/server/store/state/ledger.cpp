@@ -2,6 +2,7 @@
 
 #include "base/codec.hpp"
 #include "base/steps.hpp"
+#include "model/sequence.hpp"
 
 namespace strake::storage {
 
@@ -34,10 +35,11 @@ Ledger::Ledger(Disk& disk, std::uint64_t salt)
 void Ledger::add(const Receipt& receipt) {
   const MutexLock lock(mutex_);
   SessionVerdicts& verdicts = sessions_[receipt.session];
-  SessionVerdicts block{packed_.block_for(receipt.session, receipt.sequence)};
+  const std::uint64_t ordinal = sequences::ordinal(receipt.sequence);
+  SessionVerdicts block{packed_.block_for(receipt.session, ordinal)};
   SessionVerdicts& home = block.ranges.empty() ? verdicts : block;
   ranges_ -= home.ranges.size();
-  home.add(receipt.sequence, receipt.commit);
+  home.add(ordinal, receipt.commit);
   ranges_ += home.ranges.size();
   if (&home == &block) {
     packed_.replace(receipt.session, block.ranges);
@@ -91,10 +93,13 @@ Verdict Ledger::verdict(const TransactionId& id) {
   const SessionKey key{id.epoch, id.session};
   MutexLock lock(mutex_);
   const auto found = sessions_.find(key);
-  const bool committed =
-      found != sessions_.end() &&
-      (found->second.contains(id.sequence) ||
-       SessionVerdicts{packed_.block_for(key, id.sequence)}.contains(id.sequence));
+  if (found == sessions_.end()) return {Outcome::aborted};
+  bool committed = false;
+  // Release 0.3.0 kept the random bits too.
+  for (const std::uint64_t kept : {sequences::ordinal(id.sequence), id.sequence}) {
+    committed = committed || found->second.contains(kept) ||
+                SessionVerdicts{packed_.block_for(key, kept)}.contains(kept);
+  }
   if (!committed) return {Outcome::aborted};
   const CommitNumber first = found->second.first_commit;
   const CommitNumber last = found->second.last_commit;
