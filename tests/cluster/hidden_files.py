@@ -4,7 +4,8 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import HANG_TIME, cli, mount
+from harness import HANG_TIME, Server, cli, make_objects, mount, within
+from operating import stop_with_pages_stored
 
 
 def test_a_member_stops_once_a_volume_is_mounted_over_its_part():
@@ -24,3 +25,17 @@ def test_dissolve_keeps_the_others_if_the_page_file_was_removed():
     (primary.folder / "pages/images").unlink()
     assert cli("cluster", "dissolve", primary.folder).returncode != 0
     assert not all((standby.folder / "retired").exists() for standby in standbys)
+
+
+def test_a_member_whose_page_file_was_removed_sends_no_copy():
+    cluster = Cluster()
+    first, joiner, _ = cluster.machines
+    server = Server(folder=first.folder)
+    make_objects(server.connect())
+    stop_with_pages_stored(server)
+    cluster.begin()
+    joiner.enter("join", url=cluster.url)
+    (first.folder / "pages/images").unlink()
+    joiner.start()
+    assert within(HANG_TIME, lambda: "pages/images" in first.log())
+    assert "recovered to commit" not in joiner.log()
