@@ -79,10 +79,10 @@ class Machine:
         address = self.log().split("metrics on ")[-1].split("/metrics")[0]
         return succeed(attempt("curl", "--silent", "--noproxy", "*", address + path))
 
-    def leads_etcd(self):
+    def ask_etcd(self, path, request):
         files = {"cacert": "authority", "cert": "certificate", "key": "key"}
         flags = [word for flag, name in files.items() for word in (f"--{flag}", f"{name}.pem")]
-        url = f"https://{self.host}:{PORT + 2}/v3/maintenance/status"
+        url = f"https://{self.host}:{PORT + 2}/v3/{path}"
         asked = attempt(
             "curl",
             "--silent",
@@ -90,11 +90,14 @@ class Machine:
             "*",
             *flags,
             "--data",
-            "{}",
+            json.dumps(request),
             url,
             cwd=self.folder / "etcd",
         )
-        status = json.loads(succeed(asked))
+        return json.loads(succeed(asked))
+
+    def leads_etcd(self):
+        status = self.ask_etcd("maintenance/status", {})
         return status.get("leader") == status["header"]["member_id"]
 
     def snapshot(self):
@@ -133,7 +136,11 @@ class Machine:
 
     def deaf_to(self, *others):
         """It drops all that they send, and nothing else."""
-        rules = "".join(f"ip saddr {other.host} drop;" for other in others)
+        self.drop(*(f"ip saddr {other.host}" for other in others))
+
+    def drop(self, *kinds):
+        """It drops the packets that come in and match one of these, and nothing else."""
+        rules = "".join(f"{kind} drop;" for kind in kinds)
         chain = f"chain input {{ type filter hook input priority 0; {rules} }}"
         shell(f"nft 'flush ruleset; table ip faults {{ {chain}; }}'", self)
 
@@ -150,6 +157,7 @@ class Cluster:
         subnet = "192.0.2" if wired else "127.{}.{}".format(*divmod(256 + os.getpid() % 65000, 256))
         self.machines = [Machine(number, f"{subnet}.{number}") for number in (1, 2, 3)]
         self.url = self.first_url = self.said = None
+        self.console = None  # The machine on which the status is asked for, if not a client's.
         harness.ON_FAILURE.append(self._show_logs)
         if wired:
             skip_without(take_own_network() and shutil.which("nft"), "networks of its own, and nft")
@@ -196,7 +204,10 @@ class Cluster:
         return cli(*arguments, "--url", self.url, "--timeout", timeout, **options)
 
     def status(self):
-        done = self.cli("cluster", "status", "--json", timeout=10)
+        if self.console:
+            done = self.console.cli("cluster", "status", "--json", self.console.folder)
+        else:
+            done = self.cli("cluster", "status", "--json", timeout=10)
         silence = {"primary": None, "in_sync": [], "problems": [done.stderr], "members": []}
         return json.loads(done.stdout) if done.returncode == 0 else silence
 

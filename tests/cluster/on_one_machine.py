@@ -56,3 +56,20 @@ def test_a_copy_is_not_adopted_unasked():
     Path("yard/port").write_text(f"{PORT + 200}\n")
     with started() as done:
         assert done.returncode == 22, done.stderr
+
+
+def test_no_member_speaks_for_a_dissolved_cluster():
+    single_server()
+
+    def dissolve():
+        primary = json.loads(succeed(cli("cluster", "status", "yard", "--json")))["primary"]
+        if primary:
+            cli("cluster", "dissolve", f"yard/{primary}")
+        return any(Path("yard").glob("*/retired"))
+
+    with started() as done:
+        succeed(done)
+        assert within(HANG_TIME, dissolve)
+    listed = cli("user", "list", "yard")
+    assert listed.returncode == 15, listed.stdout
+    assert "was dissolved" in listed.stderr

@@ -76,6 +76,12 @@ def named_cluster(**files):
     return cluster
 
 
+def use_numbers(cluster):
+    """From now on, only the members need names."""
+    for machine in cluster.machines:
+        cluster.url = cluster.url.replace(machine.address, f"{machine.host}:{PORT}")
+
+
 class NameServer:
     """Knows db1 to db3, and answers after `delay` seconds."""
 
@@ -103,8 +109,7 @@ def test_members_link_again_while_lookups_are_slow():
     cluster = named_cluster(resolv_conf=f"nameserver {NameServer.HOST}\nsearch .\n")
     names = NameServer()
     cluster.form().put("part", "first")
-    for machine in cluster.machines:
-        cluster.url = cluster.url.replace(machine.address, f"{machine.host}:{PORT}")
+    use_numbers(cluster)
     names.delay = SLOW_LOOKUP
     for machine in cluster.machines:
         machine.kill()
@@ -114,6 +119,21 @@ def test_members_link_again_while_lookups_are_slow():
     standby = cluster.roles()[1]
     standby.kill()
     standby.start()
+    cluster.await_whole()
+
+
+def test_a_member_is_found_behind_many_silent_addresses():
+    # All in one range, so that the resolver keeps their order.
+    *silent, own = (f"192.0.2.{200 + number}" for number in range(13))
+    others = "192.0.2.1 db1\n192.0.2.3 db3\n"
+    cluster = named_cluster(hosts=f"{others}{own} db2\n", host_conf="multi on\n")
+    shell(f"ip addr add {own}/24 dev eth0", cluster.machines[1])
+    use_numbers(cluster.form())
+    for machine in cluster.machines:
+        machine.kill()
+    Path("hosts").write_text(others + "".join(f"{host} db2\n" for host in [*silent, own]))
+    for machine in cluster.machines:
+        machine.start()
     cluster.await_whole()
 
 
@@ -179,6 +199,24 @@ def test_so_is_the_folder_that_held_them():
     links = [machine.folder / "etcd" for machine in cluster.machines]
     assert within(HANG_TIME, lambda: all(link.exists() for link in links))
     cluster.await_whole()
+
+
+def test_etcd_moves_if_only_root_could_make_that_again():
+    harness.skip_without(os.geteuid() == 0, "more rights than its servers")
+    cluster = Cluster()
+    (parent := Path(os.environ["RUNTIME_DIRECTORY"], "user/1000")).mkdir(parents=True)
+    os.environ["RUNTIME_DIRECTORY"] = str(parent)
+    for machine in cluster.machines:
+        machine.launcher = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"]
+    cluster.form().put("part", "saved")
+    parent.parent.chmod(0o555)
+    shutil.rmtree(parent.rename(parent.with_name("gone")))
+    links = [machine.folder / "etcd" for machine in cluster.machines]
+    assert within(HANG_TIME, lambda: all(link.exists() for link in links))
+    cluster.await_whole()
+    assert cluster.get("part") == "saved"
+    for machine in cluster.machines:
+        machine.stop()  # So that they leave nothing in /dev/shm.
 
 
 def test_etcds_log_is_kept_short():

@@ -6,6 +6,13 @@
 #include "net/names.hpp"
 
 namespace strake::net {
+namespace {
+
+constexpr Duration longest_head_start = std::chrono::milliseconds(200);
+// Callers begin again after a second.
+constexpr Duration time_to_try_all = std::chrono::milliseconds(600);
+
+}  // namespace
 
 std::shared_ptr<Call> Call::start(asio::io_context& context, Address address, Outcome outcome) {
   auto call = std::make_shared<Call>(context, std::move(address), std::move(outcome));
@@ -29,6 +36,7 @@ void Call::look_up() {
   }
   if (!endpoints) return after(std::chrono::milliseconds(2), &Call::look_up);
   untried_.assign(endpoints->begin(), endpoints->end());
+  head_start_ = std::min(longest_head_start, time_to_try_all / std::ssize(untried_));
   try_next();
 }
 
@@ -39,7 +47,7 @@ void Call::try_next() {
     if (const auto call = weak.lock(); call && call->outcome_) call->finish(socket, error);
   });
   untried_.pop_front();
-  after(std::chrono::milliseconds(200), &Call::try_next);
+  after(head_start_, &Call::try_next);
 }
 
 void Call::finish(std::list<Socket>::iterator socket, boost::system::error_code error) {

@@ -37,6 +37,7 @@ class Call : public std::enable_shared_from_this<Call> {
   asio::steady_timer timer_{context_};
   std::list<asio::ip::tcp::endpoint> untried_;
   std::list<Socket> trying_;
+  Duration head_start_{};
 };
 
 // The same, for a coroutine. Throws boost::system::system_error.

@@ -28,13 +28,13 @@ void Election::on_register(Time now) {
 }
 
 void Election::on_new_term(Time now) {
-  patient_until_ = now + parts_.settings.primary_silence;
+  patient_until_ = now + parts_.peers.primary_silence(now);
   if (win_) end();
 }
 
 void Election::on_handover(const Handover& handover, Time now) {
   handover_ = handover;
-  patient_until_ = now + parts_.settings.primary_silence;
+  patient_until_ = now + parts_.peers.primary_silence(now);
 }
 
 void Election::create_register(Configuration first, Time now) {
@@ -97,7 +97,7 @@ bool Election::may_stand(const Report& self, Time now) const {
 
 std::optional<Election::Victory> Election::judge_win(const Report& self, Time now) {
   if (confirmed_) return Victory{win_->epoch, false, *confirmed_};
-  if (!self.trusted || now >= win_->at + parts_.settings.longest_stall) {
+  if (!self.trusted || now >= win_->at + parts_.peers.longest_stall(now)) {
     parts_.host.note(fmt::format("giving up term {}", parts_.term.number));
     end();
     return std::nullopt;

@@ -146,7 +146,7 @@ std::optional<std::uint64_t> Feed::wants_from(Time now) const {
 }
 
 bool Feed::silent(Time now) const {
-  return link_lost_ || now >= heard_ + parts_.settings.standby_silence;
+  return link_lost_ || now >= heard_ + parts_.peers.standby_silence(now);
 }
 
 bool Feed::keeps_up(bool in_sync, Duration allowed, Time now) const {
@@ -163,8 +163,8 @@ Trouble Feed::trouble(bool in_sync, Time now) const {
   const Trouble reported = parts_.peers[name_].report.trouble;
   if (reported != Trouble::none && reported != Trouble::unreachable) return reported;
   if (silent(now)) return Trouble::silent;
-  const Settings& settings = parts_.settings;
-  const Duration allowed = in_sync ? settings.longest_stall : settings.standby_silence / 2;
+  const Peers& peers = parts_.peers;
+  const Duration allowed = in_sync ? peers.longest_stall(now) : peers.standby_silence(now) / 2;
   return keeps_up(in_sync, allowed, now) ? reported : Trouble::behind;
 }
 

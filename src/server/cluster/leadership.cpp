@@ -143,7 +143,7 @@ void Leadership::heartbeat(Time now) {
   Append::Beat beat{.wanted = log_.take_wanted(), .archived = log_.archives_tail().safe_point()};
   for (auto& [name, feed] : feeds_) {
     const Duration own = feed.take_queueing(now);
-    if (parts_.in_sync(name) && feed.keeps_up(true, parts_.settings.longest_stall, now)) {
+    if (parts_.in_sync(name) && feed.keeps_up(true, parts_.peers.longest_stall(now), now)) {
       beat.queueing = std::max(beat.queueing.value_or(own), own);
     }
   }
@@ -178,7 +178,7 @@ Names Leadership::wanted_set(Time now) const {
   Names healthy;
   Names sick;
   for (const auto& [name, feed] : feeds_) {
-    const bool keeps_up = feed.keeps_up(parts_.in_sync(name), parts_.settings.longest_stall, now);
+    const bool keeps_up = feed.keeps_up(parts_.in_sync(name), parts_.peers.longest_stall(now), now);
     if (!keeps_up || !parts_.is_member(name)) continue;
     const Trouble found = trouble(name, now);
     (found == Trouble::none || found == Trouble::unreachable ? healthy : sick).push_back(name);
@@ -220,14 +220,14 @@ bool Leadership::stranded(Time now) const {
     heard = std::max(heard, feed.heard());
     const bool needed = std::ranges::any_of(
         sets(), [&, &who = name](const Names* set) { return contains(*set, who); });
-    const bool keeps_up = feed.keeps_up(true, parts_.settings.longest_stall, now);
+    const bool keeps_up = feed.keeps_up(true, parts_.peers.longest_stall(now), now);
     held_up |= needed && !keeps_up;
     followed |= keeps_up;
     loses_log |= needed && feed.trouble(true, now) == Trouble::gets_no_log;
   }
   const bool unregistered =
       change_ && change_->swap && now >= change_->swap->began() + parts_.settings.register_patience;
-  return now >= heard + parts_.settings.primary_silence || (held_up && unregistered) ||
+  return now >= heard + parts_.peers.primary_silence(now) || (held_up && unregistered) ||
          (loses_log && !followed);
 }
 

@@ -89,6 +89,10 @@ void Member::on_unreachable(bool unreachable, Time now) {
   state_->advance(now);
 }
 
+void Member::on_disk_trouble(Trouble trouble, Time now) {
+  if (std::exchange(state_->disk_trouble, trouble) != trouble) state_->advance(now);
+}
+
 void Member::on_lost_commit(const std::string& reason, Time now) {
   if (state_->leadership) state_->halt(reason, now);
   state_->advance(now);

@@ -45,6 +45,8 @@ class Member {
   void on_leases_returned(Time last_lost, Time now);
   // Whether clients fail to reach this member. While they do, it leaves leading to another.
   void on_unreachable(bool unreachable, Time now);
+  // Likewise for what the host finds wrong with its disks.
+  void on_disk_trouble(Trouble trouble, Time now);
   // A Hello, for which may_serve() has said yes, shows a commit that this primary lacks. Nobody
   // serves that log again.
   void on_lost_commit(const std::string& reason, Time now);

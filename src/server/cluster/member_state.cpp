@@ -118,6 +118,7 @@ Report Member::State::report(Time now) const {
     self.behind_archive = behind_archive;
     self.data_bytes = watch.data_bytes();
     add(watch.trouble(now));
+    add(disk_trouble);
     if (follower) add(follower->trouble());
     if (!parts.has_read_register()) add(Trouble::no_voter);
     if (unreachable) add(Trouble::unreachable);

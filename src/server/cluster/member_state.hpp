@@ -58,6 +58,7 @@ struct Member::State {
   ServiceGate gate;
   bool trusted = false;
   bool unreachable = false;
+  Trouble disk_trouble = Trouble::none;
   bool behind_archive = false;
   Trouble left_for = Trouble::none;  // Why it gave up leading, until its store is open again.
 

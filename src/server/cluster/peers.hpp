@@ -1,9 +1,10 @@
 #pragma once
 #include <map>
+#include <utility>
 
 #include "base/containers.hpp"
 #include "cluster/messages.hpp"
-#include "cluster/settings.hpp"
+#include "cluster/stalls.hpp"
 
 namespace strake::cluster {
 
@@ -26,7 +27,9 @@ class Peers {
 
   explicit Peers(const Settings& settings) : settings_(settings) {}
 
-  void on_heard(const Name& name, Time now) { peers_[name].heard = now; }
+  void on_heard(const Name& name, Time now) {
+    stalls_.on_silence(std::exchange(peers_[name].heard, now), now);
+  }
   void on_report(const Name& name, const Report& report) {
     Peer& peer = peers_[name];
     peer.report = report;
@@ -53,14 +56,24 @@ class Peers {
     return peer != nullptr ? *peer : stranger;
   }
   [[nodiscard]] bool hears(const Name& name, Time now) const {
-    return now < (*this)[name].heard + settings_.standby_silence;
+    return now < (*this)[name].heard + standby_silence(now);
+  }
+  // As in Settings, or longer while members keep stalling.
+  [[nodiscard]] Duration standby_silence(Time now) const {
+    return settings_.standby_silence + stalls_.slack(now);
+  }
+  [[nodiscard]] Duration primary_silence(Time now) const {
+    return settings_.primary_silence + stalls_.slack(now);
+  }
+  [[nodiscard]] Duration longest_stall(Time now) const {
+    return settings_.longest_stall + stalls_.slack(now);
   }
   // Who has won `term`, and still seems able to use it.
   [[nodiscard]] std::optional<Name> leader(Term term, Time now) const {
     for (const auto& [name, peer] : peers_) {
       const Report& report = peer.report;
       if (report.term == term && (leads(report.role) || report.role == Role::candidate) &&
-          !report.wants_primary && now < peer.heard + settings_.primary_silence) {
+          !report.wants_primary && now < peer.heard + primary_silence(now)) {
         return name;
       }
     }
@@ -71,6 +84,7 @@ class Peers {
   const Settings& settings_;
   std::map<Name, Peer> peers_;
   std::map<Name, Time> foreign_;
+  Stalls stalls_;
 };
 
 }  // namespace strake::cluster

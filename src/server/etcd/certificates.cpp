@@ -1,5 +1,8 @@
 #include "etcd/certificates.hpp"
 
+#include <algorithm>
+
+#include <fmt/format.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 #include <boost/asio/ip/address.hpp>
@@ -59,7 +62,7 @@ std::string alternative_name(const std::string& host) {
 
 }  // namespace
 
-Certificates certify(std::string_view secret, const std::string& host) {
+Certificates certify(std::string_view secret, std::vector<std::string> hosts) {
   const auto authority_key = net::load_key(net::derive_secret(secret, "authority 1") +
                                            net::derive_secret(secret, "authority 2"));
   const auto authority = draft("Strake cluster", *authority_key);
@@ -70,7 +73,8 @@ Certificates certify(std::string_view secret, const std::string& host) {
   const auto key = net::load_key(net::random_hex(net::key_bytes));
   const auto own = draft("Strake member", *key);
   extend(*own, NID_ext_key_usage, "serverAuth,clientAuth");
-  extend(*own, NID_subject_alt_name, alternative_name(host));
+  std::ranges::transform(hosts, hosts.begin(), alternative_name);
+  extend(*own, NID_subject_alt_name, fmt::to_string(fmt::join(hosts, ",")));
   sign(*own, *authority, *authority_key);
 
   return {pem([&](BIO* to) { return PEM_write_bio_X509(to, authority.get()); }),

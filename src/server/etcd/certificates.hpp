@@ -1,6 +1,7 @@
 #pragma once
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace strake::etcd {
 
@@ -11,8 +12,8 @@ struct Certificates {
   std::string key;
 };
 
-// Makes a new key, and certifies it for `host` as a server and as a client. The authority follows
+// Makes a new key, and certifies it for `hosts` as a server and as a client. The authority follows
 // from the secret, so each member certifies itself, and no certificate expires.
-[[nodiscard]] Certificates certify(std::string_view secret, const std::string& host);
+[[nodiscard]] Certificates certify(std::string_view secret, std::vector<std::string> hosts);
 
 }  // namespace strake::etcd

@@ -46,7 +46,7 @@ class Gateway::Client {
  public:
   Client(std::string_view secret, std::vector<net::Address> first_members)
       : members(std::move(first_members)) {
-    const Certificates certificates = certify(secret, "localhost");
+    const Certificates certificates = certify(secret, {"localhost"});
     tls_.use_certificate_chain(asio::buffer(certificates.own));
     tls_.use_private_key(asio::buffer(certificates.key), asio::ssl::context::pem);
     // Only this cluster's members have its authority's signature, so names need no check.

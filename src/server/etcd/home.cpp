@@ -4,7 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <utility>
+
 #include <fmt/format.h>
+#include <boost/asio/ip/address.hpp>
 
 #include "etcd/certificates.hpp"
 #include "files/private_file.hpp"
@@ -17,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* home_prefix = "strake-etcd-";
+constexpr const char* shared_memory = "/dev/shm";
 constexpr const char* link_name = "etcd";
 constexpr const char* key_name = "key.pem";
 constexpr std::uintmax_t most_log_bytes = 256 << 10;
@@ -24,7 +28,7 @@ constexpr std::uintmax_t most_log_bytes = 256 << 10;
 fs::path runtime_directory() {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
   const char* const given = std::getenv("RUNTIME_DIRECTORY");
-  const std::string_view paths = given != nullptr && *given != '\0' ? given : "/dev/shm";
+  const std::string_view paths = given != nullptr && *given != '\0' ? given : shared_memory;
   return fs::absolute(paths.substr(0, paths.find(':')));
 }
 
@@ -44,8 +48,7 @@ void remove_abandoned_homes(const fs::path& parent) {
   }
 }
 
-fs::path make_home() {
-  const fs::path parent = runtime_directory();
+fs::path make_home(const fs::path& parent) {
   fs::create_directories(parent);
   remove_abandoned_homes(parent);
   std::string path = parent / (std::string(home_prefix) + "XXXXXX");
@@ -62,13 +65,22 @@ void require_installed() {
   throw Error("a cluster needs etcd, 3.4 or later, on the PATH; install the package etcd-server");
 }
 
-std::string peer_url(const cluster::Address& member) {
-  return url_of(port_of(member, Port::etcd_peers));
+// Routers discard what is sent to 100::/64 (RFC 6666), so no machine has such an address.
+net::Address alias_of(const cluster::Address& member) {
+  net::Address address = port_of(member, Port::etcd_peers);
+  boost::system::error_code is_a_name;
+  std::ignore = boost::asio::ip::make_address(address.host, is_a_name);
+  if (!is_a_name) return address;
+  const std::string digits = net::derive_secret(std::exchange(address.host, "100:"), "alias");
+  for (std::size_t at = 0; at < 16; at += 4) address.host += ':' + digits.substr(at, 4);
+  return address;
 }
+
+std::string peer_url(const cluster::Address& member) { return url_of(alias_of(member)); }
 
 Home::Home(Directory database, cluster::Address member)
     : database_(std::move(database)), member_(std::move(member)) {
-  make();
+  make(runtime_directory());
 }
 
 Home::~Home() {
@@ -76,8 +88,8 @@ Home::~Home() {
   fs::remove_all(path_, left_for_the_next);
 }
 
-void Home::make() {
-  path_ = make_home();
+void Home::make(const fs::path& parent) {
+  path_ = make_home(parent);
   lock_ = try_lock(path_);
   unlinkat(database_.descriptor(), link_name, 0);
   // It only leads an operator to the log and the certificates, so a full disk may refuse it.
@@ -92,11 +104,18 @@ void Home::tend() const {
 
 Program Home::prepare(const Start& start) {
   // Under a new name, since another user may have taken the old one.
-  if (struct stat held{}; fstat(lock_.get(), &held) != 0 || held.st_nlink == 0) make();
+  if (struct stat held{}; fstat(lock_.get(), &held) != 0 || held.st_nlink == 0) {
+    try {
+      make(runtime_directory());
+    } catch (const std::runtime_error&) {  // Perhaps only root may make that again.
+      make(shared_memory);
+    }
+  }
   fs::remove_all(path_ / "data");
   fs::remove(log());
   const net::Address for_clients = port_of(member_, Port::etcd_clients);
-  const Certificates certificates = certify(start.secret, for_clients.host);
+  const Certificates certificates =
+      certify(start.secret, {for_clients.host, alias_of(member_).host});
   const auto written = [folder = Directory(path_)](const char* name, const std::string& text) {
     replace_file(folder, name, text);
     return (folder.path() / name).string();

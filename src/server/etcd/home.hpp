@@ -1,13 +1,16 @@
 #pragma once
 #include "cluster/membership.hpp"
 #include "etcd/program.hpp"
+#include "net/url.hpp"
 #include "store/directory.hpp"
 
 namespace strake::etcd {
 
 // Throws Error unless etcd can be run.
 void require_installed();
-// How other voters reach this member's.
+// How other voters reach this member's. etcd looks up every name that it is given before it starts,
+// and gives up if that is slow. So it gets a made-up number instead, which the Switchboard knows.
+[[nodiscard]] net::Address alias_of(const cluster::Address& member);
 [[nodiscard]] std::string peer_url(const cluster::Address& member);
 
 // The folder of a member's etcd. No voter's data is used twice, so it lies in
@@ -34,7 +37,7 @@ class Home {
   [[nodiscard]] std::filesystem::path log() const { return path_ / "etcd.log"; }
 
  private:
-  void make();
+  void make(const std::filesystem::path& parent);
 
   const Directory database_;
   const cluster::Address member_;

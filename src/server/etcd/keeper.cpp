@@ -202,11 +202,12 @@ void Keeper::set_members(std::vector<cluster::Address> members) {
   members_ = std::move(members);
 }
 
-bool Keeper::is_voter(std::string_view address) {
+std::optional<net::Address> Keeper::find_voter(std::string_view alias) {
   const MutexLock lock(mutex_);
-  return std::ranges::any_of(members_, [&](const cluster::Address& member) {
-    return port_of(member, Port::etcd_peers).to_string() == address;
-  });
+  for (const cluster::Address& member : members_) {
+    if (alias_of(member).to_string() == alias) return port_of(member, Port::etcd_peers);
+  }
+  return std::nullopt;
 }
 
 void Keeper::give(Order order) {

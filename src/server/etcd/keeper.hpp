@@ -52,7 +52,7 @@ class Keeper final : public cluster::Register {
   void give(Order order);
   // Needs the mutex.
   void post(const Request& request) STRAKE_REQUIRES(mutex_);
-  [[nodiscard]] bool is_voter(std::string_view address);
+  [[nodiscard]] std::optional<net::Address> find_voter(std::string_view alias);
   void work();
 
   const cluster::Address self_;
@@ -66,7 +66,7 @@ class Keeper final : public cluster::Register {
   // Leads to the voter of that order, while it has a seat.
   Gateway* seated_ STRAKE_GUARDED_BY(mutex_) = nullptr;
 
-  Switchboard switchboard_{std::bind_front(&Keeper::is_voter, this)};
+  Switchboard switchboard_{std::bind_front(&Keeper::find_voter, this)};
   std::condition_variable_any resting_;
   std::jthread thread_;
 };

@@ -46,12 +46,12 @@ asio::awaitable<void> await_silence(bool& heard) {
 
 }  // namespace
 
-Switchboard::Switchboard(IsVoter is_voter)
-    : is_voter_(std::move(is_voter)),
+Switchboard::Switchboard(FindVoter find_voter)
+    : find_voter_(std::move(find_voter)),
       acceptor_(context_, {asio::ip::address_v4::loopback(), 0}),
       environment_{
           fmt::format("HTTPS_PROXY=http://127.0.0.1:{}", acceptor_.local_endpoint().port()),
-          "NO_PROXY=0.0.0.0/0,::/0"},
+          "NO_PROXY=0.0.0.0/0,2000::/3,8000::/1"},
       thread_(net::start_thread("strake-voters", [this] {
         asio::co_spawn(context_, take_calls(), asio::detached);
         context_.run();
@@ -77,10 +77,11 @@ asio::awaitable<void> Switchboard::put_through(net::Socket caller) {
   boost::beast::flat_buffer buffer;
   http::request<http::empty_body> request;
   co_await (http::async_read(caller, buffer, request, quietly) || pass(longest_silence));
-  if (error || request.method() != http::verb::connect || !is_voter_(request.target())) co_return;
+  if (error || request.method() != http::verb::connect) co_return;
+  const std::optional<net::Address> address = find_voter_(request.target());
+  if (!address) co_return;
 
-  const net::Address address = net::Address::parse(request.target());
-  net::Socket voter = co_await net::call(context_, address, time_to_connect);
+  net::Socket voter = co_await net::call(context_, *address, time_to_connect);
   caller.set_option(asio::ip::tcp::no_delay(true));
   voter.set_option(asio::ip::tcp::no_delay(true));
   constexpr std::string_view connected = "HTTP/1.1 200 OK\r\n\r\n";

@@ -10,10 +10,11 @@ namespace strake::etcd {
 // slow name server it could not reach members that this one does reach.
 class Switchboard {
  public:
-  // Says on any thread whether HOST:PORT is another voter's. No other call is put through.
-  using IsVoter = std::function<bool(std::string_view)>;
+  // Gives, on any thread, the address of the voter that has this alias. No other call is put
+  // through.
+  using FindVoter = std::function<std::optional<net::Address>(std::string_view)>;
 
-  explicit Switchboard(IsVoter is_voter);
+  explicit Switchboard(FindVoter find_voter);
   Switchboard(const Switchboard&) = delete;
   Switchboard& operator=(const Switchboard&) = delete;
   ~Switchboard() { context_.stop(); }
@@ -25,7 +26,7 @@ class Switchboard {
   net::asio::awaitable<void> take_calls();
   net::asio::awaitable<void> put_through(net::Socket caller);
 
-  const IsVoter is_voter_;
+  const FindVoter find_voter_;
   net::asio::io_context context_{1};
   net::asio::ip::tcp::acceptor acceptor_;
   const std::vector<std::string> environment_;

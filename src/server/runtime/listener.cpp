@@ -203,6 +203,7 @@ bool Listener::receive(std::uint64_t number, PendingClient& pending_client,
     const bool stays = !serves && route.rejection.holder.empty() && now < pending_client.held_until;
     if (route.members && kind == protocol::version && !(stays && pending_client.held)) {
       channel.send(protocol::ServerFrame(*route.members));
+      routing_.strays().on_hello(first_frame, !serves && !route.rejection.holder.empty(), now);
     }
     pending_client.held = stays ? std::optional(first_frame) : std::nullopt;
     pending_client.held_until = std::min(pending_client.held_until, now + longest_hold);

@@ -28,6 +28,8 @@ class Listener {
   // Sees to those that wait. Call it, on any thread, after the routing has changed or its host
   // may serve again.
   void look_again();
+  // Admitted or not. For any thread.
+  [[nodiscard]] std::size_t connections() const { return seats_.use_count() - 1; }
 
  private:
   struct PendingClient {
@@ -55,7 +57,6 @@ class Listener {
   void attend_to_held();
   void turn_away_oldest(std::string_view reason);
   void patrol();
-  [[nodiscard]] std::size_t connections() const { return seats_.use_count() - 1; }
 
   net::asio::io_context& context_;
   net::asio::ip::tcp::acceptor acceptor_;

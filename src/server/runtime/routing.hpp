@@ -1,6 +1,7 @@
 #pragma once
 #include "base/mutex.hpp"
 #include "protocol/handshake.hpp"
+#include "runtime/stray_clients.hpp"
 
 namespace strake::server {
 
@@ -29,8 +30,10 @@ class Routing {
     const MutexLock lock(mutex_);
     return use(state_);
   }
+  [[nodiscard]] StrayClients& strays() { return strays_; }
 
  private:
+  StrayClients strays_;
   Mutex mutex_;
   State state_ STRAKE_GUARDED_BY(mutex_);
 };

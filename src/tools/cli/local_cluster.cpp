@@ -24,8 +24,8 @@ constexpr const char* settings_file = "strake.toml";
 constexpr const char* port_file = "port";
 constexpr unsigned ports_of_a_server = ports_of_a_member + 1;  // The last is for its metrics.
 constexpr auto start_patience = 30s;  // Unless a server is recovering or copying.
-// Once it serves, a cluster that is not new is given this long to become whole.
-constexpr auto time_to_settle = 5s;
+// Longer than a standby is ever kept out of sync for having been unsteady.
+constexpr auto time_to_settle = 45s;
 
 bool holds_database(const fs::path& path) {
   const auto folder = Directory::find(path);
@@ -131,10 +131,10 @@ class Starter {
     init_cluster(first.folder, first.address(port_));
   }
 
-  // Gives the primary.
+  // Gives the primary, once any one machine may be lost.
   cluster::Address start() {
     Time give_up_at = LeaseClock::now() + start_patience;
-    for (Time settled_at = never;; std::this_thread::sleep_for(20ms)) {
+    for (bool has_served = false;; std::this_thread::sleep_for(20ms)) {
       try {
         for (const Server& server : servers_) keep(server);
         const auto overviews = contact().survey();
@@ -142,11 +142,11 @@ class Starter {
         const auto primary = server::serving_primary(status);
         const std::vector<std::string> problems = server::problems_in(overviews);
         const Time now = LeaseClock::now();
-        if (primary && !has_grown_) settled_at = std::min(settled_at, now + time_to_settle);
-        const bool whole =
-            overviews.size() == cluster::full_cluster && server::problems_in(status).empty();
-        if (primary && (whole || now > settled_at)) return *primary;
-        if (std::ranges::any_of(status.members, is_busy)) give_up_at = now + start_patience;
+        if (primary && status.can_lose_one && overviews.size() == cluster::full_cluster)
+          return *primary;
+        if (primary && !std::exchange(has_served, true)) give_up_at = now + time_to_settle;
+        if (std::ranges::any_of(status.members, is_busy))
+          give_up_at = std::max<Time>(give_up_at, now + start_patience);
         throw Unavailable(fmt::to_string(fmt::join(problems, "; ")));
       } catch (const Unavailable&) {
         if (LeaseClock::now() > give_up_at) throw;
@@ -171,7 +171,6 @@ class Starter {
     if (std::ranges::count(invitation.sender.membership.members, self) > 0) {
       return furnish(server.folder, invitation, self, /*emptied=*/true);
     }
-    has_grown_ = true;
     join_cluster(contact(start_patience), server.folder, server.address(port_), {});
   }
 
@@ -202,7 +201,6 @@ class Starter {
   const unsigned port_;
   const std::vector<Server> servers_ = servers_in(top_);
   std::set<unsigned> started_;
-  bool has_grown_ = false;
 };
 
 }  // namespace
@@ -235,6 +233,9 @@ fs::path member_within(const fs::path& folder) {
     if (!server.is_member()) continue;
     if (Folder(server.folder).announced()) return server.folder;
     if (chosen == folder) chosen = server.folder;
+  }
+  for (const Server& server : servers_in(folder)) {
+    if (server.is_member()) MemberFile::require_active(Directory(server.folder));
   }
   return chosen;
 }

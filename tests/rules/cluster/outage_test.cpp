@@ -179,6 +179,56 @@ TEST_F(HungDisk, InRecoveryLeavesTheOtherTwoToBeVouchedFor) {
   EXPECT_EQ(truth(p), "1");
 }
 
+class Stalling : public ClusterStage {
+ protected:
+  void stall(const Node& node, Duration span) {
+    for (const Node& other : members()) wires.set(node.name, other.name, Fate::hold);
+    pass(span);
+    heal();
+    pass(1s);
+  }
+  // Each member then has seen four stalls of the others.
+  void stall_each(Duration span) {
+    for (const Node* node : {&a, &b, &c, &a, &b, &c}) stall(*node, span);
+  }
+  Node& primary() { return *std::ranges::find_if(cluster.nodes, serves); }
+};
+
+TEST_F(Stalling, MembersSettleOnAPrimaryAndDropNobody) {
+  stall_each(500ms);
+  ASSERT_TRUE(soon([&] { return anyone_serves() && in_sync().size() == 3; }));
+  const std::uint64_t settled = term();
+  const auto drops = notes(primary(), "dropping");
+  for (int round = 0; round < 8; ++round) {
+    stall_each(200ms + round % 4 * 100ms);
+    write(p, "1");
+  }
+  EXPECT_EQ(term(), settled);
+  EXPECT_EQ(notes(primary(), "dropping"), drops);
+
+  primary().stop(Crash::power_loss);
+  ASSERT_TRUE(soon([&] { return anyone_serves(); }, 2s));
+  EXPECT_EQ(truth(p), "1");
+  expect_recovery();
+}
+
+TEST_F(Stalling, ThatHasEndedSlowsNoTakeover) {
+  stall_each(300ms);
+  pass(30s);
+  primary().stop(Crash::power_loss);
+  EXPECT_TRUE(soon([&] { return anyone_serves(); }, 1100ms));
+}
+
+TEST_F(Stalling, AStandbyThatIsKeptOutStillHelpsTheNextPrimary) {
+  while (trouble(a, b) != Trouble::unsteady) stall(b, 1500ms);
+  write(p, "1");
+  ASSERT_EQ(in_sync(), (Names{"a", "c"}));
+  a.stop(Crash::power_loss);
+  ASSERT_TRUE(soon([&] { return serves(c); }, 2s));
+  EXPECT_EQ(truth(p), "1");
+  expect_recovery();
+}
+
 class BlockedEtcd : public ClusterStage {};
 
 TEST_F(BlockedEtcd, OfTheFounderLetsAnotherFound) {

@@ -6,6 +6,7 @@
 #include "folder/member_file.hpp"
 #include "protocol/failure.hpp"
 #include "runtime/cluster/key_holders.hpp"
+#include "runtime/stray_clients.hpp"
 
 // What is said on a member's port for other members. The listener proves the database's key by TLS,
 // and the caller then sends one Greeting.
@@ -35,10 +36,11 @@ struct Reach {
 // Shows that a lane with nothing to carry still works.
 struct Idle {
   std::uint64_t process = 0;  // Drawn by the sender at its start.
+  std::string ballast;  // Now and then, since a path with a wrong MTU carries only small packets.
 };
 
 // A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
-using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState,
+using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState, SentOn,
                           std::vector<KeyHolder>>;
 
 // The rest are from commands. Each gets one MembersReply.

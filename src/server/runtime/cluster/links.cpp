@@ -57,7 +57,7 @@ std::vector<Reach::Target> Links::working() const {
   std::vector<Reach::Target> found;
   for (const auto& [name, link] : links_) {
     if (link.probe_answered) found.push_back({name, Port::clients});
-    const auto works = [](const Line& line) { return line.wire && line.wire->ready(); };
+    const auto works = [](const Line& line) { return line.wire && line.proven; };
     if (link.last_problem.empty() && std::ranges::all_of(link.lines, works)) {
       found.push_back({name, Port::members});
     }
@@ -103,6 +103,7 @@ void Links::dial(Link& link, Line& line) {
                       .on_end = [&](const std::string& why) { on_lost(link, line, why, {}); }};
   line.redial_at = LeaseClock::now() + longest_link_silence;
   line.bytes_read = 0;
+  line.proven = false;
   line.wire =
       std::make_shared<Wire>(context_, tls_, cluster::most_message_bytes + 1, std::move(events));
   const OpenLink request{self_, link.member.name, line.lane, process_};
@@ -123,8 +124,9 @@ void Links::on_frame(Link& link, Line& line, const Buffer& frame) {
   if (const auto* report = std::get_if<cluster::Report>(std::get_if<cluster::Message>(&post))) {
     link.is_alone = report->membership.stage == cluster::Stage::alone && report->serving;
   }
-  if (line.lane == cluster::Lane::prompt || !std::holds_alternative<Idle>(post))
-    events_.on_post(from, std::move(post));
+  const auto* idle = std::get_if<Idle>(&post);
+  line.proven |= line.lane == cluster::Lane::prompt || (idle != nullptr && !idle->ballast.empty());
+  if (line.lane == cluster::Lane::prompt || idle == nullptr) events_.on_post(from, std::move(post));
 }
 
 void Links::on_lost(Link& link, Line& line, const std::string& reason, Duration rest) const {

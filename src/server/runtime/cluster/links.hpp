@@ -38,7 +38,8 @@ class Links {
     cluster::Lane lane;
     std::shared_ptr<Wire> wire;
     std::uint64_t bytes_read = 0;
-    Time redial_at;  // Unless more has been read by then.
+    bool proven = false;  // This wire has carried packets as large as its lane needs.
+    Time redial_at;       // Unless more has been read by then.
   };
   // A port of etcd's, to which it only connects.
   struct Knock {

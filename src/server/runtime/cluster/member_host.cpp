@@ -4,10 +4,12 @@
 #include <boost/asio/post.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/codec.hpp"
 #include "cluster/peers.hpp"
 #include "folder/first_start.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
+#include "runtime/active_accounts.hpp"
 #include "runtime/archive_hooks.hpp"
 #include "runtime/cluster/overview.hpp"
 
@@ -42,6 +44,16 @@ std::optional<CommitNumber> newest_backup_in(const ArchiveState& state) {
   return state.lacks_backup ? std::nullopt : state.needed_from;
 }
 
+bool has_account(Bytes frame, Accounts accounts) {
+  try {
+    const auto hello = decode<protocol::Hello>(frame);
+    return ActiveAccounts(std::move(accounts)).verify(hello.account, hello.secret, [](Role) {}) !=
+           ActiveAccounts::Finding::denied;
+  } catch (const Malformed&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routing& routing,
@@ -52,6 +64,8 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
       generation_(file.generation),
       process_(net::random_number()),
       leave_(std::move(leave)),
+      listener_(listener),
+      strays_(routing.strays()),
       key_holders_(resources.folder.directory(), resources.folder.keys()),
       store_(resources, routing, listener, *this),
       file_(std::move(file)),
@@ -227,6 +241,8 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
     });
   } else if (const auto* reach = std::get_if<Reach>(&post)) {
     heard_[from].reach = *reach;
+  } else if (const auto* client = std::get_if<SentOn>(&post)) {
+    strays_.expect(*client, LeaseClock::now());
   } else if (const auto* idle = std::get_if<Idle>(&post)) {
     port_.confirm(from, idle->process);
   } else if (const auto* holders = std::get_if<std::vector<KeyHolder>>(&post)) {
@@ -281,6 +297,20 @@ void MemberHost::share_key_holders() {
   });
 }
 
+// A stranger's calls count for nothing, or anyone could move the primary.
+void MemberHost::share_client_sent_on() {
+  background_jobs_.post([this] {
+    const Time began = LeaseClock::now();
+    const std::optional<Buffer> frame = strays_.take_sample(began);
+    auto accounts = frame ? store_.accounts() : std::nullopt;
+    if (!accounts || !has_account(frame->bytes(), *std::move(accounts))) return;
+    post([this, began, client = SentOn::with(frame->bytes())](Time now) {
+      if (now > began + reach_counts_for) return;
+      for (const auto& [name, heard] : heard_) port_.send(name, client);
+    });
+  });
+}
+
 void MemberHost::set_timer() {
   const Time due = member_->next_timer();
   if (due >= timer_due_) return;
@@ -305,6 +335,13 @@ cluster::Status MemberHost::status_at(Time now) {
     status.other_problems.push_back("a second machine runs a copy of the folder of " + name +
                                     ", and is ignored; stop it");
   }
+  if (strays_.found(now)) {
+    status.can_lose_one = false;
+    status.other_problems.push_back(
+        fmt::format("some clients reach a standby but cannot reach {} at {}; check the network, "
+                    "its firewalls and its names",
+                    self_.name, self_.for_clients));
+  }
   std::ranges::copy(key_problems_, std::back_inserter(status.other_problems));
   return status;
 }
@@ -319,12 +356,15 @@ void MemberHost::look_round(Time now) {
   consult_archive(status, now);
   use_first_start(status, now);
   direct_clients(status, now);
+  strays_.judge(status.role == cluster::Role::primary, listener_.connections() > 0, now);
   judge_reach(now);
+  member_->on_disk_trouble(pulse_.take(now), now);
   log_obstacle(status, now);
   if (now >= share_at_) {
     share_at_ = now + sharing_interval;
     share_archive_state();
     share_key_holders();
+    share_client_sent_on();
   }
   const MutexLock lock(mutex_);
   status_ = std::move(status);
@@ -377,7 +417,7 @@ void MemberHost::judge_reach(Time now) {
     tried = true;
     reached |= heard.reach.reached;
   }
-  const bool unreachable = tried && !reached;
+  const bool unreachable = (tried && !reached) || strays_.nobody_arrives(now);
   if (std::exchange(unreachable_, unreachable) != unreachable)
     member_->on_unreachable(unreachable, now);
 }

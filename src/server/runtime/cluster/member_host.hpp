@@ -3,6 +3,7 @@
 #include "etcd/keeper.hpp"
 #include "folder/first_start.hpp"
 #include "runtime/cluster/archive_lookout.hpp"
+#include "runtime/cluster/disk_pulse.hpp"
 #include "runtime/cluster/links.hpp"
 #include "runtime/cluster/member_port.hpp"
 #include "runtime/cluster/store_host.hpp"
@@ -77,6 +78,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void log_obstacle(const cluster::Status& status, Time now);
   void share_archive_state();
   void share_key_holders();
+  void share_client_sent_on();
   void note_lack_of_archive(std::vector<std::string>& problems) const;
   void take_archive_state(const cluster::Name& from, const ArchiveState& state);
 
@@ -97,6 +99,8 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   const std::uint64_t generation_;
   const std::uint64_t process_;
   const std::function<void()> leave_;
+  const Listener& listener_;
+  StrayClients& strays_;
   KeyHolders key_holders_;
   std::string metrics_address_;
   StoreHost store_;  // It outlives the events that are never run.
@@ -129,6 +133,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   bool sharing_key_holders_ = false;
   std::vector<std::string> key_problems_;
 
+  DiskPulse pulse_{resources_.folder.directory()};
   JobPool jobs_;
   JobPool background_jobs_{{"strake-chores"}};
   JobPool commands_{{"strake-commands"}};

@@ -17,6 +17,13 @@ constexpr std::size_t most_callers = 32;
 constexpr Duration time_for_a_call = 10s;
 constexpr auto callers_patrol = 250ms;
 constexpr Duration time_to_be_confirmed = 3s;
+constexpr Duration ballast_interval = 1s;
+constexpr std::size_t ballast_bytes = 9216;  // It fills a jumbo frame.
+
+Buffer idle_frame(std::uint64_t process, cluster::Lane lane, bool laden) {
+  const std::size_t ballast = laden && lane == cluster::Lane::bulk ? ballast_bytes : 0;
+  return encode(Post(Idle{process, std::string(ballast, '\0')}));
+}
 
 protocol::Failure denial(std::string message) {
   return {protocol::Cause::denied, std::move(message)};
@@ -62,7 +69,9 @@ void MemberPort::patrol() {
   const Time now = LeaseClock::now();
   std::erase_if(callers_, [now](const auto& caller) { return caller.second.deadline <= now; });
   if (!accepting_) accept();
-  for (const auto& [to, link] : links_) link.wire->send(encode(Post(Idle{process_})));
+  const bool laden = now >= ballast_due_;
+  if (laden) ballast_due_ = now + ballast_interval;
+  for (const auto& [to, link] : links_) link.wire->send(idle_frame(process_, to.lane, laden));
   patrol_timer_.expires_after(callers_patrol);
   patrol_timer_.async_wait([this](boost::system::error_code /*error*/) { patrol(); });
 }
@@ -122,7 +131,7 @@ void MemberPort::greet(std::uint64_t number, const Buffer& frame) {
   if (Link& link = links_[{opening->from.name, opening->lane, opening->process}];
       link.number < number) {
     link = std::move(newest);
-    link.wire->send(encode(Post(Idle{process_})));
+    link.wire->send(idle_frame(process_, opening->lane, /*laden=*/true));
   }
   events_.on_listener(opening->from);
 }

@@ -68,6 +68,7 @@ class MemberPort {
 
   bool accepting_ = false;
   std::uint64_t arrivals_ = 0;
+  Time ballast_due_;
   std::map<std::uint64_t, Caller> callers_;  // By order of arrival.
   // Only the newest for each lane, so messages keep their order.
   std::map<LinkName, Link> links_;

@@ -52,6 +52,8 @@ void add_broken_links(
     const std::function<std::vector<Reach::Target>(const cluster::Name&)>& working) {
   std::set<cluster::Name> hidden_from_clients;
   for (const cluster::MemberStatus& from : status.members) {
+    if (from.trouble == cluster::Trouble::unreachable)
+      hidden_from_clients.insert(from.address.name);
     if (from.role == cluster::Role::unknown) continue;
     const std::vector<Reach::Target> reached = working(from.address.name);
     for (const cluster::MemberStatus& to : status.members) {
@@ -60,7 +62,7 @@ void add_broken_links(
       for (const Port port : ports_missing_from(reached, to)) {
         broken.push_back(port_of(to.address, port).to_string());
         if (port == Port::clients) hidden_from_clients.insert(to.address.name);
-        status.can_lose_one &= port == Port::clients && hidden_from_clients.size() == 1;
+        status.can_lose_one &= port == Port::clients;
       }
       if (broken.empty()) continue;
       status.other_problems.push_back(
@@ -68,6 +70,7 @@ void add_broken_links(
                       from.address.name, to.address.name, fmt::join(broken, ", ")));
     }
   }
+  status.can_lose_one &= hidden_from_clients.size() <= 1;
 }
 
 std::vector<std::string> problems_in(const cluster::Status& status) {

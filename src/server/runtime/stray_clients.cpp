@@ -1,0 +1,76 @@
+#include "runtime/stray_clients.hpp"
+
+#include <utility>
+
+#include <strake/text.hpp>
+
+namespace strake::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// So few that one gives nothing away. Clients that share one can only hide each other's trouble.
+constexpr std::uint32_t hello_hashes = 4096;
+constexpr Duration sample_counts_for = 1s;
+constexpr Duration time_to_arrive = 2s;
+constexpr Duration shortest_spell = 2s;
+constexpr Duration longest_gap_in_spell = 10s;
+// Long enough for both other members to be tried before this one leads again.
+constexpr Duration desertion_counts_for = 30s;
+
+}  // namespace
+
+SentOn SentOn::with(Bytes hello) {
+  return {static_cast<std::uint32_t>(std::hash<std::string_view>()(text_of(hello)) % hello_hashes)};
+}
+
+StrayClients::StrayClients() : arrivals_(hello_hashes, Time::min()) {}
+
+void StrayClients::on_hello(const Buffer& hello, bool sent_on, Time now) {
+  const MutexLock lock(mutex_);
+  arrivals_[SentOn::with(hello.bytes()).hash] = now;
+  deserted_until_ = Time::min();
+  if (!sent_on) return;
+  sample_ = hello;
+  sampled_ = now;
+}
+
+std::optional<Buffer> StrayClients::take_sample(Time now) {
+  const MutexLock lock(mutex_);
+  if (now > sampled_ + sample_counts_for) sample_.reset();
+  return std::exchange(sample_, {});
+}
+
+void StrayClients::expect(SentOn client, Time now) {
+  const MutexLock lock(mutex_);
+  expected_.push_back({client, now});
+}
+
+void StrayClients::judge(bool serving, bool has_clients, Time now) {
+  const MutexLock lock(mutex_);
+  if (!serving) {
+    expected_.clear();
+    last_missed_ = found_until_ = Time::min();
+  }
+  for (; !expected_.empty() && now >= expected_.front().since + time_to_arrive;
+       expected_.pop_front()) {
+    const auto [client, since] = expected_.front();
+    if (arrivals_[client.hash % hello_hashes] >= since - time_to_arrive) continue;
+    if (std::exchange(last_missed_, since) < since - longest_gap_in_spell) first_missed_ = since;
+    if (since < first_missed_ + shortest_spell) continue;
+    found_until_ = now + longest_gap_in_spell;
+    if (!has_clients) deserted_until_ = now + desertion_counts_for;
+  }
+}
+
+bool StrayClients::found(Time now) const {
+  const MutexLock lock(mutex_);
+  return now < found_until_;
+}
+
+bool StrayClients::nobody_arrives(Time now) const {
+  const MutexLock lock(mutex_);
+  return now < deserted_until_;
+}
+
+}  // namespace strake::server
