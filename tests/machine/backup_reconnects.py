@@ -22,8 +22,8 @@ from relay import Relay
 CORRUPT = 12  # An exit code.
 
 
-def begin_backup(relay):
-    command = [BIN / "strake", "backup", "backup", "--timeout", str(HANG_TIME), "--url", relay.url]
+def begin_backup(relay, *flags):
+    command = [BIN / "strake", "backup", "backup", *flags, "--url", relay.url]
     backup = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
     def copied():
@@ -60,7 +60,7 @@ def test_a_damaged_page_that_it_copies_again_fails_it():
     assert within(HANG_TIME, lambda: server.status()["store"]["checkpoint"] >= made)
     relay = Relay(server)
     relay.hold_after = 12 * MIB
-    backup = begin_backup(relay)
+    backup = begin_backup(relay, "--timeout", str(HANG_TIME))
     write(db, plate, b"14 mm")
     server.kill()
     replace_stored(server, b"the keel", b"the kEel")

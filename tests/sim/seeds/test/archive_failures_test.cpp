@@ -1,5 +1,5 @@
 // An archive whose disk fails once or twice, at any steps, while its writer begins files.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "archive/writer.hpp"
 #include "backup/archive_reader.hpp"
@@ -76,6 +76,26 @@ TEST(ArchiveFailures, NoTwoMakeARestoreAskForAFileThatNeverWas) {
   fail_each_pair([](FailingArchive& archive) {
     archive.on_failure = [&] { EXPECT_EQ(archive.restorable(), 1); };
     archive.retry([&] { std::ignore = archive.writer->begin_afresh({1}); });
+  });
+}
+
+TEST(ArchiveFailures, KF2NoPowerCutLeavesASealedFileThatTheEndDoesNotName) {
+  fail_each_pair([](FailingArchive& archive) {
+    for (const CommitNumber backup : {1, 5}) {  // The second is past a gap, so nothing is appended.
+      try {
+        if (!archive.writer) archive.open();
+        std::ignore = archive.writer->begin_afresh(test::excerpt_after(backup, 10));
+      } catch (const DiskError&) {
+        archive.writer.reset();  // The server dies.
+      }
+    }
+    archive.writer.reset();
+    archive.frail.cut_power();
+    try {
+      EXPECT_GE(archive.restorable(), 1);
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("lacks commits 2 to 5"));
+    }
   });
 }
 
