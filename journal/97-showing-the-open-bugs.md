@@ -30,9 +30,7 @@ All of this ran on 0.3.0, on four cores of a shared machine.
 | KB8 | Two shaken survivors gave a backup up in one run of nine, too seldom for a test. KD4's test shows the takeovers behind it |
 | KD15 | Only etcd 3.4 could be installed |
 | KE4 | A split under a reader of a cached key, after 48 patterns of earlier use; a rerun beside the scanner of a file that only its first run wrote. Neither conflicted. A scan after a lookup was not tried |
-| KE5 | No bound is stated, so there is none to assert. LD6's and KD9's tests show long waits at a contested page |
 | KE11 | 100 calls of `strake_connect` to a frozen server were cancelled, in a release build. The slowest returned in 0.05 s |
-| KE13 | On an idle server news took 0.191 s, which leaves little slack. At a quarter of peak, 1 of 120 took 0.206 s, which may be the client's own delay |
 | LE4 | Queues of 0 to 2,000 keys of 200 to 1,024 bytes, in batches of 1 to 5,000, rising and falling, with one or four consumers. Finding the head never took over 7 pages, and did not grow |
 
 ## Strict forms of tests that had been [loosened](52-shaking-the-tests.md)

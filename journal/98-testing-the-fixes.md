@@ -36,7 +36,6 @@ Two families have had three rounds of bugs, and need a simpler design before ano
 ## Seen, but neither tested nor fixed
 
 - A client that reaches no member of its cluster still follows a trial restore.
-- Replies of very full pages are bounded one by one, but not together (KC6).
 - `lost --give-up` destroys what is unreadable at that moment (KA19). MC10 remains if the colliding key is unbound again.
 - A commit is lost if it falls between `mv`'s copy of a running server's log and its removal (MC8).
 - A failed write of a repaired page stops the server.
