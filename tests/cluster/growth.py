@@ -96,3 +96,23 @@ def test_a_joiner_waits_until_a_lost_page_is_given_up():
     cluster.await_status(lambda status: joiner.name in status["in_sync"])
     joiner.kill()
     succeed(cli("verify", joiner.folder))
+
+
+def test_a_joiner_that_is_replaced_before_its_copy_leaves_no_doubt():
+    cluster = Cluster()
+    first, joiner = cluster.begin(), cluster.machines[1]
+    make_objects(cluster.connect(), 20, os.urandom(MIB))
+    joiner.enter("join", url=cluster.url)
+    joiner.folder = small_disk("16m") / "db"
+    joiner.enter("replace", joiner.name, url=cluster.url)
+    joiner.start()
+    assert within(HANG_TIME, lambda: "taking a copy" in joiner.log())
+    first.stop()
+    first.start()
+    assert within(
+        HANG_TIME,
+        lambda: (
+            cli("cluster", "vouch", first.folder).returncode == 0 or cluster.status()["primary"]
+        ),
+    )
+    cluster.put("part", "confirmed")

@@ -120,6 +120,7 @@ void Follower::take_inbox(Time now) {
   if (result == Result::disk_full) trouble_ = Trouble::disk_full;
   if (result == Result::diverged) trouble_ = Trouble::diverged;
   if (!inbox_.empty()) waiting_since_ = std::min(waiting_since_, now);
+  if (result == Result::later && is_stuck(now) && log_.is_cramped()) trouble_ = Trouble::disk_full;
   retry_at_ = inbox_.empty()
                   ? never
                   : now + (result == Result::later ? acceptance_retry : parts_.settings.heartbeat);

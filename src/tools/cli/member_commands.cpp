@@ -170,8 +170,12 @@ std::vector<server::Overview> require_nobody_serves(const Folder& folder) {
     std::vector<server::Overview> overviews;
     try {
       overviews = Contact(folder, time_to_answer).census();
-    } catch (const Error&) {
-      return {};
+    } catch (const Error& error) {
+      if (std::string_view(error.what()).find("of the members' protocol") == std::string_view::npos)
+        return {};
+      throw Misuse(
+          fmt::format("{}, and may be serving. Stop all members, and start them with one release",
+                      error.what()));
     }
     if (const auto primary = serving_primary(overviews.front().status)) {
       throw Misuse(primary->name + " is serving, so the cluster needs no forcing");
@@ -373,7 +377,9 @@ std::string join_cluster(const Contact& contact, const fs::path& folder,
   // A machine that returns after it was replaced then takes no part.
   cluster::Address self = member_at(highest_number(members_in(status)) + 1, address);
   const server::Invitation invitation = await_admission(contact, self, replaced);
-  furnish(folder, invitation, self, /*emptied=*/!replaced.empty());
+  // A joiner that the first member has never counted had nothing to lose.
+  const bool counted = invitation.sender.membership.stage != cluster::Stage::alone;
+  furnish(folder, invitation, self, /*emptied=*/!replaced.empty() && counted);
   return fmt::format("This is {}. Start it with `strake serve {}`, and it will copy the database.",
                      self.name, folder.string());
 }

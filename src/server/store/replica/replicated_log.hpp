@@ -100,6 +100,9 @@ class ReplicatedLog {
   [[nodiscard]] LogProgress progress() const;
   // It may miss a group that is just being indexed.
   [[nodiscard]] LogOutline outline() const;
+  [[nodiscard]] bool is_cramped() const {
+    return parts_.space.short_after(parts_.maintenance.backlog_limit());
+  }
   // Whether a record that is not yet visible revokes or replaces accounts.
   [[nodiscard]] bool has_hidden_revocation() const;
   // Whether the opening record is visible.
