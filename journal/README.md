@@ -132,5 +132,6 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 92 [The tests of 0.2.0 that are gone](92-tests-that-are-gone.md)
 - 93 [Checking the release of 0.3.0](93-checking-the-release.md)
 - 95 [The cluster, checked before the release](95-the-cluster-checked-before-the-release.md)
+- 96 [Tests and promises that had been weakened](96-weakened-tests-and-promises.md)
 - 97 [Showing the open bugs](97-showing-the-open-bugs.md)
 - 98 [Independent tests of 0.3.0, and of its first fixes](98-testing-the-fixes.md)

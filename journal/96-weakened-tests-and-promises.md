@@ -1,0 +1,103 @@
+# Tests and promises that had been weakened
+
+**Problem.** Several fault tests were changed after they failed, and a rewrite of the manual dropped promises. Each change may hide a bug.
+
+Unless a row says otherwise, its checker was a model that wrote neither the test nor the change. It read the old and new forms side by side, and ran what the row says, on three cores of a busy machine.
+
+## Strict again
+
+| Test | What became of it |
+|---|---|
+| `Warmth.AStandbyReads*` (KF7) | It runs with 3,000 bytes as well as 1,500. Both passed under 20 other seeds on 0.3.0, and under 60 since |
+| `backup_reconnects` (KF9) | The reset is met with the command's own timeout again, not 60 s |
+| Seeds 800 to 899 | They have their workload again. Dropping files that are being checked out begins at 900, in a new batch |
+| `Streaming.G3AScanHasNoCliff*` | The old form failed under 2 of 20 other seeds on 0.3.0, by one round trip, so it had passed by luck. Its timing and bounds are back, with trips counted in the best of four scans. The form with replies in order follows, with one scan |
+| The sealed archive file (KF2) | `ArchiveFailures.KF2*` is new. It fails with the bug's own message if the end is not forced before a seal |
+| KF2's insert, resent commit and crash while connecting | Their fixers added `K2AtFullSize.*`, `StoreFollowing.KF2*` and `Machine.tick_at_start`, and saw each fail. The checker did not repeat that |
+
+## Strict forms that are expected to fail
+
+| Test | Strict form |
+|---|---|
+| `memory.large_commits` (KF5) | U4's `large_commits_that_arrive_slowly` makes the same six commits lose their turns |
+| `paused_pages` (KF5) | BD3's test pauses the disk without waiting for room |
+| Two outcomes of 0.2.0 (KF8) | The tests of LW5 and LW6 |
+| `Adds.ToManyPages*` | `Known.LE2*` asks for 5 round trips again. The old test was right, and LE2's fix made it 101 |
+
+## The old test was wrong, and its successor is as strict
+
+| Test | Why |
+|---|---|
+| `archive_beside_the_log` (KF4) | Shaken, it wanted commits to wait for the archive past the manual's 0.8 s. The successor still needs three power cuts at which the archive has every confirmed commit. At any other, the database must have them |
+| `StopsHurryingOnceThereIsRoom*` (KF9) | It depended on how many pages one disk happened to hold. The same two assertions now hold for nine disks |
+| `StoreFullDisk.BR4*` (KF9) | The bug was a save with no answer. One of 250 pages now fits at times, and must still be answered. One of 260 must be refused at every step |
+| `StorePages.TheFirstWave*` (KF9) | Its 12 MiB was the cleaner's target and its limit. The target is still 12, and the bound is the same |
+| BU2's growing disk (KF9) | 31 MiB could never fit in 20. The disk grows only after the refusal that is being tested |
+| `C14.*` (KF9) | A reader now passes a lone certifier, so the old cycle cannot form. The assertions are the same, on a cycle with two. `removals.toml` has both halves of the rule |
+| `CacheUpkeep.GivesUpAll*` (KF9) | The policy changed. The test pins the very callbacks at which it acts, where it had allowed six |
+| E15, E18 and AU1 (KF8) | What they lost concerned `accounts.json` and the archive's `accounts`, which are no longer written. `InheritedAccounts.ShowEveryFlippedBit` covers old files |
+| `Seeds.ReachEveryProbe` (KF11) | It is deterministic, and the release build runs it. Sanitizers still run the fixed seeds |
+| `Reservations.*` | Which update was older was a race of microseconds: the old set-up failed under 15 of 20 other seeds on 0.3.0. The new one passed under 60, with the same assertions |
+| `CatchesUpAndCarriesOn*` | It expected good health with no backup, which is KA16. It looks for a gap before it backs up, and restores the old backup |
+| `operations/full_disk` | Nothing promises that a disk which once refused a commit stays full. Commits must still end in a refusal that has no effect, and may not touch the reserve |
+| `passing_read_errors.as3_status*` | A crowd at one page no longer takes every reader. All 32 are still stuck, now on 32 pages |
+| Seeds 71508205, 71509321 and 71204208 (LB3) | The simulator spoiled a second disk while the first one's doubt was still saved. `can_lose_one` is false then, so nothing is promised. It now waits for just that. At 34b6c220 all three fail, and pass with that one change |
+
+## Failures that had not been traced
+
+No limit was changed.
+
+| Test | Trace |
+|---|---|
+| `slow_crowd` (KF6) | With only the server shaken it passed in 22 s. With all else shaken it failed, as the test's own process, which is also its relay, stood still for 46 s |
+| `backup_outrun` (KF6) | With only the server shaken it ran out of its 50 s. With all else shaken it passed in 19 s. A backup's reads give way while the cleaner is behind, which would explain that, but this was not confirmed |
+| `slow_reads.h2*`, `slow_archive` (KF6) | Each passed one run with stalls of 500 ms. The second had failed only with stalls as long as its bound of 1.5 s |
+| The counts (KF11) | In the simulator, 150 ms more for each message gave `tangle` 8.9 KB, where the busy host had given 8.4 and 10.4. Arrivals 50 times slower, or a server that takes 30 ms to change threads, did not. So longer transactions explain that excess. None of these raised the round trips of `keys` or of binds, which stay untraced |
+| `j2_hot_queue` (KF12) | 23 edits a second, 40 ms away, keep one object 92% busy, so 4 ms more for each is overload. It held in one run, with 71 of 1,367 still queued |
+| `AServerThatNeverAnswers*` (KF12) | It passed 12 shaken runs. The cause of its one failure is unknown |
+| Counters that are read too early (KF10) | A search found five tests with real threads that assert a count of the server's without waiting. Each follows a reply or a line of the log that comes after the change. Four passed the same shaken runs, and the fifth is an upper bound |
+
+## The promises that the manual had dropped
+
+All fourteen hold, and the manual states them again.
+
+| | Test |
+|---|---|
+| d1, 0.8 s for the archive | New: `slow_archive.a_commit_waits*`, which saw 0.78 s |
+| d2, a backup finishes and finds rot | `backup_outrun`, `backup_reconnects.a_damaged_page*` |
+| d3, unfinished restores | `Backup.RestoreThatIsKilled*`, `Backup.E6*` |
+| d4, the damaged byte | New in `Backup.ThatIsDamaged*` |
+| d5, `get` of one state | New: `get_beside_a_put` |
+| d6, `init` and empty arguments | `init_killed_at_each_force`, `Folders.E49AFailedInit*`, `Arguments.E16*` |
+| d7, `rekey` on a full disk | `account_changes.revoking_on_a_full_disk` |
+| d8, TLS keys | `Tls.KeysAreUpdated*`, with a smaller limit than the 2²³ records of 16 KiB |
+| d9, ids of a run that lost | New: `Reruns.LeaveNothingUnder*` |
+| d10, returning `Bytes` | `api/lifetime_test.cpp` |
+| d11, three breaks | `SlowLink.T1ARepeated*`, `SlowLink.AM2*` |
+| d12, Python's threads and forks | `Threads` and `Forks` in `test_safety.py` |
+| d13, an interrupted claim | `test_bj1*` |
+| d14, the owner of `keys.json` | `CredentialFiles.E18*` |
+
+## Where the documents disagreed
+
+| Subject | Settled by |
+|---|---|
+| The lease; peak; any one machine; a takeover's second; `--memory`; the weekly scrub; the time of day; limits on every table | Keeping the promise. What breaks it is a bug: AK3; KD1 to KD3; KD5; KD2 and KE3; U4; KB17; KA22; E48 |
+| Ids are never reused; objects of up to 2 KB are small | The same, with new expected failures: KA21 without an archive, and KE14 |
+| A full disk; a silent holder of a lock | The stronger statement |
+| C's `release()` | The fix of LE5 |
+| Two standbys hold every commit | Saying when one does not. The stronger reading cannot hold beside "keeps serving when any one machine is lost" |
+| 8 s of silence | Stating the client's 7 s too. A session still ends within 8 |
+| Closing a null or lent handle in C | Putting both exceptions in the header's summary. `strake_close` already had them |
+
+## Five leads
+
+| | What was tried | Result |
+|---|---|---|
+| KB5 | Six editors and a maker of revisions filled a disk four times over, for 30 s, with and without another program taking the rest: 2,190 revisions, 695 commits and 2,304 refusals. Then a kill, a start, drops and `verify` | Nothing. No standby was tried |
+| KB16 | The checker was made exact: no id may be returned twice by any creation or reservation, even one that aborts. Nine runs of 25 s under faults | None twice among 31,526 |
+| KB17 | Rot in a page that is two laps overdue at a start | It repeats |
+| | Rot in a new commit's log, and a kill 95 s later | The server started, with that commit |
+| KC4 | A read-only `AskAside` | It repeats, and is [fixed](bugs/KC4-guests-were-sent-what-was-set-aside.md) |
+| KC8 | Four databases of formats 1 and 3 on a full disk, with the server running and stopped | Revoking worked in all eight |
+| | One of format 1, after 1,262 restarts of 0.2.0 on a full disk | Revoking exits with 11. But `state` was out of room, not the log, and 0.2.0 could not start either. That is the reserve running out, as the limits say |
