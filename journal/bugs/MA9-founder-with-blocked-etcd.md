@@ -12,4 +12,5 @@
 
 **Cost.** None. Service resumes after one failed founding.
 
-**Left.** If that member alone has the longest log, only it may found. The status names its blocked ports. Open them, or stop it and run `vouch`.
+**Second fix.** If that member alone has the longest log, only it may found, and nobody served. It now creates the register
+[through the others' voters](KE3-cut-link-stopped-saves.md). To let a shorter log found would have been unsafe beside one old disk. `BlockedEtcd.OfTheOnlyOne*` shows it.

@@ -32,6 +32,7 @@ class Election {
   void end();
 
   [[nodiscard]] bool wants_primary(Time now) const;
+  [[nodiscard]] bool is_founder() const { return confirmed_.has_value(); }
   [[nodiscard]] bool has_won() const { return win_.has_value(); }
 
  private:

@@ -85,7 +85,7 @@ void Member::State::heartbeat(Time now) {
 
 Report Member::State::report(Time now) const {
   const Duration recently = 3 * parts.settings.register_poll;
-  const bool seated = parts.voter.seated && parts.voter.founding == parts.founding;
+  const bool seated = parts.is_seated();
   // One that has left its etcd for that reason goes on saying so, or the others would stay.
   const bool writes_fail = parts.has_read_register() ? now < parts.write_refused + recently
                                                      : parts.write_refused > Time::min();
@@ -162,6 +162,10 @@ void Member::State::set_members(const std::vector<Address>& members, ListVersion
 
 void Member::State::on_register(const Registered& registered, Time now) {
   parts.register_heard = now;
+  learn_register(registered, now);
+}
+
+void Member::State::learn_register(const Registered& registered, Time now) {
   if (registered.revision <= parts.registered.revision) return;
   parts.write_refused = Time::min();
   const Configuration before = std::exchange(parts.registered, registered).configuration;
@@ -399,6 +403,22 @@ void Member::State::on(const Name& from, Ack ack, Time now) {
 
 void Member::State::on(const Name& from, const Handover& handover, Time now) {
   if (heeds(from, handover.term, now)) election.on_handover(handover, now);
+  advance(now);
+}
+
+void Member::State::on(const Name& from, const SwapWanted& wanted, Time /*now*/) {
+  if (wanted.founding != parts.founding || !parts.is_seated()) return;
+  if (parts.registered.revision > wanted.expected) {
+    parts.host.send(from, SwapSettled{parts.founding, parts.registered});
+  } else {
+    parts.the_register.compare_and_swap(wanted.expected, wanted.next);
+  }
+}
+
+// It may be old, and meant for an earlier process. So it is a first reading only for the founder.
+void Member::State::on(const Name& /*from*/, const SwapSettled& settled, Time now) {
+  if (settled.founding != parts.founding) return;
+  if (parts.has_read_register() || election.is_founder()) learn_register(settled.registered, now);
   advance(now);
 }
 

@@ -33,6 +33,8 @@ struct Member::State {
   void on(const Name& from, Append append, Time now);
   void on(const Name& from, Ack ack, Time now);
   void on(const Name& from, const Handover& handover, Time now);
+  void on(const Name& from, const SwapWanted& wanted, Time now);
+  void on(const Name& from, const SwapSettled& settled, Time now);
   void on(const Name& from, const CopyWanted& wanted, Time now);
   void on(const Name& from, Copy copy, Time now);
   void on(const Name& from, const PagesWanted& wanted, Time now);
@@ -79,6 +81,7 @@ struct Member::State {
   void check_rules();
   void save_membership();
   void set_members(const std::vector<Address>& members, ListVersion version);
+  void learn_register(const Registered& registered, Time now);
   void forget_register(const std::string& reason, Time now);
   void learn_term(Term term, Time now);
   // Says whether a message of that term counts.

@@ -126,6 +126,19 @@ struct Handover {
   bool leases_ended = false;  // No client of this or any earlier primary trusts its cache.
 };
 
+// From a member whose own voter has not answered a swap. Another's may reach etcd's leader.
+struct SwapWanted {
+  Founding founding;
+  Revision expected = 0;
+  Configuration next;
+};
+
+// The answer, once the sender has seen a later revision than was expected.
+struct SwapSettled {
+  Founding founding;
+  Registered registered;
+};
+
 // From a member that needs a copy of the store, to the one that it has chosen to send it.
 struct CopyWanted {
   std::uint64_t request = 0;   // Drawn for each.
@@ -185,9 +198,9 @@ struct CacheListing {
   std::vector<std::uint64_t> bits;
 };
 
-using Message =
-    std::variant<Report, Append, Ack, Handover, CopyWanted, Copy, PagesWanted, PageCopies,
-                 LogWanted, LogCopy, CacheWanted, CacheListing, ReceiptsWanted, ReceiptsCopy>;
+using Message = std::variant<Report, Append, Ack, Handover, SwapWanted, SwapSettled, CopyWanted,
+                             Copy, PagesWanted, PageCopies, LogWanted, LogCopy, CacheWanted,
+                             CacheListing, ReceiptsWanted, ReceiptsCopy>;
 
 // Messages keep their order only within a lane. Nothing in the prompt one waits behind the log or a
 // copy, so a member whose link is full is still heard, and keeps its lease.

@@ -59,6 +59,7 @@ struct Parts {
   [[nodiscard]] const Name& name() const { return membership.name; }
   [[nodiscard]] const Configuration& configuration() const { return registered.configuration; }
   [[nodiscard]] bool has_read_register() const { return registered.revision != 0; }
+  [[nodiscard]] bool is_seated() const { return voter.seated && voter.founding == founding; }
   [[nodiscard]] bool is_saved() const { return !saving && saved == membership; }
   [[nodiscard]] bool is_member(const Name& who) const {
     return std::ranges::count(membership.members, who, &Address::name) > 0;
@@ -98,6 +99,10 @@ class Swap {
     }
     due_ = now + parts.settings.register_retry;
     parts.the_register.compare_and_swap(expected_, next_);
+    if (now < began_ + 2 * parts.settings.register_retry || !parts.is_seated()) return;
+    for (const Name& other : parts.others(now, &Report::seated)) {
+      parts.host.send(other, SwapWanted{parts.founding, expected_, next_});
+    }
   }
   [[nodiscard]] bool settled_by(const Registered& registered) const {
     return registered.revision > expected_;

@@ -241,6 +241,36 @@ TEST_F(BlockedEtcd, OfTheFounderLetsAnotherFound) {
   expect_recovery();
 }
 
+TEST_F(BlockedEtcd, OfTheOnlyOneThatMayFoundLetsItFoundThroughTheOthers) {
+  write(p, "1");
+  Actor& writer = client();
+  Transaction txn = writer.db.begin();
+  set(txn, q, "in one log");
+  cut(a, b);
+  cut(a, c);
+  const auto commit = writer.start_commit(txn);
+  ASSERT_TRUE(soon([&] { return log_of(a).forced.address > log_of(b).forced.address; }));
+  stop_all();
+  heal();
+  etcd.set_path("a", Path::blocked);
+  for (Node& node : members()) node.start();
+  ASSERT_TRUE(soon([&] { return serves(a); }));
+  EXPECT_EQ(truth(p), "1");
+  pass(30s);
+  write(p, "2");
+  expect_recovery();
+}
+
+TEST_F(BlockedEtcd, OfThePrimaryHardlyDelaysTheDropOfAStandby) {
+  etcd.set_path("a", Path::blocked);
+  cut(a, b);
+  cut(b, a);
+  ASSERT_TRUE(soon([&] { return notes(a, "in sync: a, c") > 0; }, 500ms));
+  write(p, "1");
+  EXPECT_TRUE(serves(a));
+  expect_recovery();
+}
+
 // `a` has begun a cluster by itself, and `b` is stuck in the middle of its first copy.
 class FirstCopy : public ClusterStage {
  protected:

@@ -42,7 +42,7 @@ void Etcd::Client::join(const cluster::Founding& founding) {
 
 void Etcd::Client::try_to_join(bool seat_removed) {
   Instance& instance = etcd_.instances_[voter_.founding.token];
-  if (etcd_.paths_[name_] != Path::cut && etcd_.has_quorum(instance)) {
+  if (!etcd_.is_cut_off(name_) && etcd_.has_quorum(instance)) {
     if (std::exchange(seat_removed, true)) return take_seat();
     std::erase_if(instance.seats, [&](const cluster::Name& seat) {
       return seat == name_ || std::ranges::count(members, seat, &cluster::Address::name) == 0;
@@ -75,7 +75,7 @@ void Etcd::Client::compare_and_swap(cluster::Revision expected,
 // A swap that has left its voter may take effect after that has died.
 void Etcd::Client::ask(Action change) {
   const Path path = etcd_.paths_[name_];
-  if (!voter_.seated || path == Path::cut || (change && path == Path::loses_swaps)) return;
+  if (!voter_.seated || etcd_.is_cut_off(name_) || (change && path == Path::loses_swaps)) return;
   if (etcd_.instances_[voter_.founding.token].alarm_noticed && voter_.problem.empty()) {
     voter_.problem = "it has raised an alarm";
     listener_.on_voter(voter_);
@@ -94,12 +94,13 @@ void Etcd::Client::ask(Action change) {
 }
 
 bool Etcd::has_quorum(const Instance& instance) {
-  const auto reachable = [this](const cluster::Name& name) { return paths_[name] != Path::cut; };
+  const auto reachable = [this](const cluster::Name& name) { return !is_cut_off(name); };
   return 2 * std::ranges::count_if(instance.running, reachable) > std::ssize(instance.seats);
 }
 
 void Etcd::set_path(const cluster::Name& from, Path path) {
-  constexpr std::array words{"is open", "holds swaps", "loses swaps", "is cut", "loses answers"};
+  constexpr std::array words{"is open", "holds swaps",   "loses swaps",
+                             "is cut",  "loses answers", "is blocked"};
   if (std::exchange(paths_[from], path) == path) return;
   scheduler_.trace("{}'s path to the register {}", from, words.at(static_cast<std::size_t>(path)));
 }

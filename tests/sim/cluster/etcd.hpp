@@ -11,7 +11,8 @@ namespace strake::sim {
 // running voter that is not cut off. Requests and answers take time, and may be held up or lost.
 class Etcd {
  public:
-  enum class Path : std::uint8_t { open, holds_swaps, loses_swaps, cut, loses_answers };
+  // `blocked` is as `cut`, but that the member can still ask others to swap for it.
+  enum class Path : std::uint8_t { open, holds_swaps, loses_swaps, cut, loses_answers, blocked };
 
   // One process's voter, through which it reaches the register.
   class Client final : public cluster::Register {
@@ -59,6 +60,10 @@ class Etcd {
   // Reads give the old value while swaps are held. They stay held until release().
   void set_path(const cluster::Name& from, Path path);
   void release();
+  // Whether that member's swaps are to be kept from the register, through any voter.
+  [[nodiscard]] bool bars_swaps_of(const cluster::Name& name) {
+    return paths_[name] >= Path::holds_swaps && paths_[name] <= Path::cut;
+  }
   [[nodiscard]] std::size_t held() const { return held_.size(); }
   // Every etcd that has been founded so far refuses writes, as under an alarm. Voters say so
   // only once it is `noticed`.
@@ -76,6 +81,9 @@ class Etcd {
     bool alarm_noticed = false;
   };
 
+  [[nodiscard]] bool is_cut_off(const cluster::Name& name) {
+    return paths_[name] == Path::cut || paths_[name] == Path::blocked;
+  }
   [[nodiscard]] bool has_quorum(const Instance& instance);
   [[nodiscard]] Duration delay() { return scheduler_.dice().scale(100us, most_delay); }
 

@@ -125,6 +125,10 @@ void MemberProcess::send(const cluster::Name& to, const cluster::Message& messag
     report_ = *report;
     if (report->trusted && report->membership.doubt.empty()) node_.sound = true;
   }
+  if (std::holds_alternative<cluster::SwapWanted>(message) &&
+      node_.cluster.etcd.bars_swaps_of(node_.name)) {
+    return;
+  }
   node_.cluster.wires.send(node_.name, to, message);
   if (store() != nullptr) node_.cluster.referee.on_visible(node_.name, store_->store());
 }
