@@ -49,6 +49,30 @@ class Takeover : public FaultyArchive {
     return run_strake({"adopt", server.folder(), "--current"});
   }
 
+  [[nodiscard]] std::vector<fs::path> records() const {
+    std::vector<fs::path> found;
+    for (const fs::path& file : fs::recursive_directory_iterator(archive)) {
+      if (file.filename().string().find("-replaced-by-") != std::string::npos)
+        found.push_back(file);
+    }
+    EXPECT_FALSE(found.empty());
+    return found;
+  }
+
+  // Leaves the archive as release 0.3 would have.
+  void remove_records() const {
+    for (const fs::path& record : records()) fs::remove(record);
+  }
+
+  // Restores the backup in place of the later history, serves that, and gives its name.
+  std::string go_on_anew() {
+    fs::remove_all(later.folder());
+    restore_later();
+    std::string history = serve_later();
+    later.stop();
+    return history;
+  }
+
   const fs::path earlier_archive = history_folder();
   Faults later_faults;
   ServerProcess later{{.wrapper = later_faults.wrapper()}};
@@ -82,9 +106,15 @@ TEST_F(Takeover, KA3BarsTheFolderThatAnAdoptionLeftUntilAnOperatorKeepsIt) {
   server.set_flags({"--archive", archive});
   server.start();
   ASSERT_THAT(run_at(server.url(), {"put", "note"}, "newest"), succeeds());
+  EXPECT_TRUE(healthy());
+  ASSERT_THAT(ask({"backup", scratch.path() / "kept"}), succeeds());
+  EXPECT_TRUE(healthy());
   server.restart();
   EXPECT_TRUE(healthy());
-  EXPECT_THAT(restore(), testing::AllOf(reaches(status().at("commit")), warns(history)));
+  const Ran restored = restore();
+  EXPECT_THAT(restored, testing::AllOf(reaches(status().at("commit")),
+                                       warns("went on as history " + history)));
+  EXPECT_THAT(restored.err, testing::Not(HasSubstr("not the newest")));
   EXPECT_EQ(accounts_in(target), "admin ann");
 }
 
@@ -105,13 +135,13 @@ TEST_F(Takeover, KA3ThatWasNotRecordedBarsOnlyAFolderThatHasNotGoneOnSince) {
   restore_later();
   const std::string history = serve_later();
   later.stop();
-  fs::remove(earlier_archive / "superseded");
+  remove_records();
   ASSERT_NO_FATAL_FAILURE(expect_refusal(server, halted, "went on as history " + history));
   ASSERT_THAT(keep_the_earlier(), succeeds());
   server.start();
   ASSERT_TRUE(healthy());
   server.stop();
-  ASSERT_TRUE(fs::remove(archive / history / "superseded"));
+  remove_records();
   server.start();
   EXPECT_TRUE(healthy());
 }
@@ -166,10 +196,10 @@ TEST_F(Takeover, MF1IsNotUndoneByAdoptingTheLaterDataInTheEarlierFolder) {
 TEST_F(Takeover, MF2IsRecordedThoughNoFileCanBeGivenBytes) {
   server.stop();
   restore_later();
-  fs::create_directory(earlier_archive / draft_of("superseded"));
   later.start();
   later.kill();
-  expect_refusal(server, halted, "went on as another history");
+  for (const fs::path& record : records()) EXPECT_TRUE(fs::is_empty(record));
+  expect_refusal(server, halted, "went on as history");
 }
 
 TEST_F(Takeover, MF3AnAccountCanBeRevokedWhileTheServerWaits) {
@@ -210,12 +240,82 @@ TEST_F(Takeover, MF14IsRefusedToATrialThatAnEarlierReleaseLetIn) {
   restore_later();
   const std::string history = serve_later();
   later.stop();
-  fs::remove(earlier_archive / "superseded");
+  remove_records();
   fs::rename(archive / history, target);
   server.start();
   ASSERT_TRUE(healthy());
   fs::rename(target, archive / history);
   expect_refusal(later, copied_folder, "is running");
+}
+
+TEST_F(Takeover, MF14LeavesOutWhatATrialRevokedUnderAnEarlierRelease) {
+  server.stop();
+  const std::string history = go_on_anew();
+  ASSERT_THAT(revoke(later.folder(), "ann"), is_silent());
+  remove_records();
+  fs::rename(archive / history, target);
+  server.start();
+  ASSERT_THAT(run_at(server.url(), {"put", "note"}, "the original goes on"), succeeds());
+  server.stop();
+  fs::rename(target, archive / history);
+
+  server.start();  // The upgrade.
+  ASSERT_TRUE(healthy());
+  server.stop();
+  EXPECT_THAT(restore(), warns(history));
+  EXPECT_EQ(accounts_in(target), "admin ann");
+  expect_refusal(later, halted, earlier_archive.filename());
+}
+
+TEST_F(Takeover, MH3IsMadeByASecondRestoreThatFirstHadAnotherArchive) {
+  server.stop();
+  go_on_anew();
+  later.set_flags({"--archive", target});
+  const std::string newest = go_on_anew();
+  later.set_flags({"--archive", archive});
+  ASSERT_NO_THROW(later.start());
+  expect_refusal(server, halted, "went on as history " + newest);
+}
+
+TEST_F(Takeover, IsNotMadeByTheFirstOfTwoRestoresAtTheArchiveOfTheSecond) {
+  server.stop();
+  go_on_anew();
+  fs::remove_all(server.folder());
+  fs::rename(later.folder(), server.folder());
+  for (ServerProcess* each : {&server, &later}) each->set_flags({"--archive", target});
+  expect_refusal(server, halted, "went on as history " + go_on_anew());
+}
+
+TEST_F(Takeover, MH4IsMadeByATrialWhoseFilesWereMovedIn) {
+  later.set_flags({"--archive", target});
+  const std::string history = go_on_anew();
+  ASSERT_THAT(run_at(server.url(), {"put", "note"}, "discarded"), succeeds());
+  server.stop();
+  fs::rename(target / history, archive / history);
+  later.set_flags({"--archive", archive});
+  serve_later();
+  later.stop();
+  expect_refusal(server, halted, "went on as history " + history);
+}
+
+TEST_F(Takeover, MH5OutlastsThePruningOfAReplacedHistory) {
+  server.stop();
+  const std::string pruned = go_on_anew();
+  fs::remove_all(server.folder());
+  fs::rename(later.folder(), server.folder());
+  const std::string newest = go_on_anew();
+  fs::remove_all(archive / pruned);
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  fs::create_directory(archive / pruned);
+  expect_refusal(server, halted, "went on as history " + newest);
+}
+
+TEST_F(Takeover, IsMadeByARestoreThatCommitsNothing) {
+  server.stop();
+  restore_later();
+  later.start();
+  later.stop();
+  expect_refusal(server, halted, "went on as history");
 }
 
 TEST_F(Takeover, IsNotMadeByAnotherDatabaseOrATrialWithItsOwnArchive) {

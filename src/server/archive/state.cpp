@@ -50,6 +50,10 @@ void ArchiveState::check(const Directory& database) {
 
 bool ArchiveState::is_in(const Directory& database) { return database.contains(file_name); }
 
+std::uint64_t ArchiveState::history_in(const Directory& database) {
+  return whatever_state(database).history;
+}
+
 std::uint64_t ArchiveState::revision_in(const Directory& database) {
   return whatever_state(database).revision;
 }
@@ -78,15 +82,6 @@ bool is_known_place(const Directory& database, const ArchiveState& state,
   const std::uint64_t place = ArchiveState::place_of(archive);
   return state.place == place ||
          (state.place && !state.newest_file && ArchiveBefore::read(database).place == place);
-}
-
-Pedigree pedigree_of(const Directory& database, std::uint64_t history,
-                     const std::optional<Accounts>& accounts) {
-  Pedigree pedigree = Pedigree::of(history, accounts);
-  const ArchiveState state = whatever_state(database);
-  pedigree.ancestors.push_back(state.history);
-  pedigree.was_archived = state.history == history && state.has_had_files();
-  return pedigree;
 }
 
 void require_mounted(const Directory& database, const std::filesystem::path& archive,

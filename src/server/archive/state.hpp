@@ -39,7 +39,8 @@ struct ArchiveState {
   static void check(const Directory& database);
   // Whether a server of this release has recorded an archive, of any history.
   [[nodiscard]] static bool is_in(const Directory& database);
-  // Zero if there is no state, or it cannot be read.
+  // Both are zero if there is no state, or it cannot be read.
+  [[nodiscard]] static std::uint64_t history_in(const Directory& database);
   [[nodiscard]] static std::uint64_t revision_in(const Directory& database);
   // Follows no link, as a link to an empty disk is the same place.
   [[nodiscard]] static std::uint64_t place_of(const std::filesystem::path& archive);
@@ -59,9 +60,6 @@ struct ArchiveBefore {
 // Whether that path has had files of the database.
 [[nodiscard]] bool is_known_place(const Directory& database, const ArchiveState& state,
                                   const std::filesystem::path& archive);
-// Its ancestors include the history that the database last archived.
-[[nodiscard]] Pedigree pedigree_of(const Directory& database, std::uint64_t history,
-                                   const std::optional<Accounts>& accounts);
 // For an archive that has had files, `of_its_own` or of an earlier history. Throws Error if their
 // folder is not there.
 void require_mounted(const Directory& database, const std::filesystem::path& archive,

@@ -14,50 +14,83 @@ namespace {
 
 // Empty. Servers share its lock, and a takeover has that alone.
 constexpr const char* attendance_file = ".serving";
-// The successor's name, and then these words if an operator preferred that one.
-constexpr const char* record_file = "superseded";
-constexpr std::string_view given_up_words = " given up";
+
+// An empty file, so that it needs no room. The folders of both histories have it, since either may
+// be pruned or left out of a copy.
+struct Replacement {
+  std::uint64_t history = 0;
+  std::uint64_t successor = 0;
+
+  auto operator<=>(const Replacement&) const = default;
+  [[nodiscard]] std::string name() const {
+    return history_folder_name(history) + "-replaced-by-" + history_folder_name(successor);
+  }
+};
+using Replacements = std::set<Replacement>;
 
 std::optional<Directory> folder_of(const Directory& archive, std::uint64_t history) {
   return archive.find_child(history_folder_name(history));
 }
 
-std::optional<std::string> record_of(const Directory& archive, std::uint64_t history) {
+Replacements records_of(const Directory& archive, std::uint64_t history) {
+  Replacements records;
   const auto folder = folder_of(archive, history);
-  if (!folder || !folder->contains(record_file)) return std::nullopt;
-  try {
-    return PrivateFile(*folder, record_file, O_RDONLY).read();
-  } catch (const DiskError&) {
-    return "";  // It still bars.
+  if (!folder) return records;
+  for (const std::string& name : folder->list()) {
+    Replacement record;
+    const char* end = name.data() + name.size();
+    std::from_chars(name.data(), end, record.history, 16);
+    std::from_chars(name.data() + (name.rfind('-') + 1), end, record.successor, 16);
+    if (record.successor != 0 && name == record.name()) records.insert(record);
   }
+  return records;
 }
 
-// Zero if the record is damaged.
-std::optional<std::uint64_t> successor_of(const Directory& archive, std::uint64_t history) {
-  const auto record = record_of(archive, history);
-  if (!record) return std::nullopt;
-  std::uint64_t successor = 0;
-  std::from_chars(record->data(), record->data() + record->size(), successor, 16);
-  return successor;
-}
-
-void record(const Directory& folder, std::uint64_t successor, std::string_view words = "") {
-  try {
-    replace_file(folder, record_file, fmt::format("{}{}\n", history_folder_name(successor), words));
-  } catch (const DiskError&) {
-    if (!words.empty()) throw;
-    PrivateFile(folder, record_file, O_WRONLY | O_CREAT).force();  // It needs no room.
-    folder.force();
+Replacements all_records(const Directory& archive, std::uint64_t own) {
+  Replacements records;
+  for (const std::uint64_t history : archived_histories(archive)) {
+    try {
+      records.merge(records_of(archive, history));
+    } catch (const DiskError&) {
+      if (history == own) throw;  // Any other may be another user's database.
+    }
   }
+  return records;
 }
 
-bool is_new_to(const Directory& archive, std::uint64_t history) {
-  const auto folder = folder_of(archive, history);
-  return !folder || archived_files(*folder).empty();
+// The live one, if that is among those that replaced the history.
+std::optional<std::uint64_t> successor_of(const Replacements& records, std::uint64_t history) {
+  std::optional<std::uint64_t> found;
+  for (const Replacement& record : records) {
+    if (record.history != history) continue;
+    found = record.successor;
+    if (std::ranges::count(records, record.successor, &Replacement::history) == 0) break;
+  }
+  return found;
+}
+
+// One of its two copies is enough.
+void write_record(const Directory& archive, const Replacement& record) {
+  std::optional<std::string> failure;
+  bool written = false;
+  for (const std::uint64_t history : {record.history, record.successor}) {
+    try {
+      const auto folder = folder_of(archive, history);
+      if (!folder) continue;
+      if (!folder->contains(record.name())) {
+        PrivateFile(*folder, record.name(), O_WRONLY | O_CREAT).force();
+      }
+      folder->force();
+      written = true;
+    } catch (const DiskError& error) {
+      failure = error.what();
+    }
+  }
+  if (failure && !written) throw DiskError(*failure);
 }
 
 // Every file of this format has all the accounts, so any that can be read will do.
-Pedigree pedigree_in(const Directory& folder, std::uint64_t history) {
+std::optional<Accounts> any_accounts_in(const Directory& folder, std::uint64_t history) {
   const std::vector<CommitNumber> files = archived_files(folder);
   for (const CommitNumber file : std::views::reverse(files)) {
     try {
@@ -69,38 +102,52 @@ Pedigree pedigree_in(const Directory& folder, std::uint64_t history) {
         if (change == nullptr) continue;
         Accounts accounts;
         apply_record(accounts, *change);
-        return Pedigree::of(history, accounts);
+        return accounts;
       }
       if (reader.records().format() == first_record_format) break;
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): an earlier file may tell.
     }
   }
-  return {history};
+  return std::nullopt;
 }
 
-// The other histories of the database that no record bars.
-std::vector<Pedigree> rivals_of(const Directory& archive, const Pedigree& own) {
-  std::set<std::uint64_t> kin;
-  const auto add_line = [&](std::optional<std::uint64_t> history) {
-    while (history && kin.insert(*history).second) history = successor_of(archive, *history);
-  };
-  add_line(own.history);
-  std::ranges::for_each(own.ancestors, add_line);
+Pedigree pedigree_in(const Directory& archive, std::uint64_t history) {
+  try {
+    const Directory folder(archive.path() / history_folder_name(history));
+    Pedigree pedigree = Pedigree::of(history, any_accounts_in(folder, history));
+    pedigree.generation = noted_generation(folder);
+    return pedigree;
+  } catch (const DiskError&) {
+    return {history};
+  }
+}
 
-  std::vector<Pedigree> rivals;
-  for (const std::uint64_t history : archived_histories(archive)) {
-    try {
-      if (history == own.history || successor_of(archive, history)) continue;
-      Pedigree other =
-          pedigree_in(Directory(archive.path() / history_folder_name(history)), history);
-      if (kin.contains(history) || (!own.origin.empty() && other.origin == own.origin)) {
-        rivals.push_back(std::move(other));
+bool descends_from(const Pedigree& pedigree, std::uint64_t history) {
+  return std::ranges::count(pedigree.ancestors, history) > 0;
+}
+
+// The database's other histories that have a folder in the archive, or that a record names.
+std::set<std::uint64_t> kin_of(const Directory& archive, const Replacements& records,
+                               const Pedigree& own) {
+  std::set<std::uint64_t> kin;
+  const auto add = [&](std::uint64_t history) {
+    kin.insert(history);
+    for (std::size_t known = 0; std::exchange(known, kin.size()) != kin.size();) {
+      for (const auto& [earlier, later] : records) {
+        if (kin.contains(earlier) || kin.contains(later)) kin.insert({earlier, later});
       }
-    } catch (const DiskError&) {
-      if (kin.contains(history)) throw;  // Any other may be another user's database.
+    }
+  };
+  add(own.history);
+  for (const std::uint64_t history : archived_histories(archive)) {
+    if (kin.contains(history)) continue;
+    if (descends_from(own, history) ||
+        (!own.origin.empty() && pedigree_in(archive, history).origin == own.origin)) {
+      add(history);
     }
   }
-  return rivals;
+  kin.erase(own.history);
+  return kin;
 }
 
 [[noreturn]] void report_attended(const Directory& archive, std::uint64_t history) {
@@ -113,63 +160,89 @@ std::vector<Pedigree> rivals_of(const Directory& archive, const Pedigree& own) {
 
 // A server of release 0.3 locks only the end.
 void require_unattended(const Directory& archive, std::uint64_t history) {
-  const Directory folder(archive.path() / history_folder_name(history));
-  const auto is_held = [&](const std::string& name, auto test) {
-    if (!folder.contains(name)) return false;
-    const PrivateFile file(folder, name, O_RDONLY);
+  const auto is_held = [&](auto name_in, auto test) {
     try {
-      return std::invoke(test, file);
+      const auto folder = folder_of(archive, history);
+      return folder && std::invoke(test, PrivateFile(*folder, name_in(*folder), O_RDONLY));
     } catch (const DiskError&) {
-      return false;  // A file system that has no locks is no reason to do without it.
+      return false;  // The file may be missing, or its file system may have no locks.
     }
   };
-  if (is_held(attendance_file, &PrivateFile::shared_elsewhere) ||
-      is_held(end_name_in(folder), &PrivateFile::locked_elsewhere)) {
+  if (is_held([](const Directory&) { return attendance_file; }, &PrivateFile::shared_elsewhere) ||
+      is_held(end_name_in, &PrivateFile::locked_elsewhere)) {
     report_attended(archive, history);
   }
 }
 
-bool descends_from(const Pedigree& pedigree, std::uint64_t history) {
-  return std::ranges::count(pedigree.ancestors, history) > 0;
-}
-
-// Those that a takeover would bar.
-std::vector<Pedigree> check_takeover(const Directory& archive, const Pedigree& own) {
-  if (const auto successor = successor_of(archive, own.history)) {
+// Gives its kin.
+std::set<std::uint64_t> check_takeover(const Directory& archive, const Replacements& records,
+                                       const Pedigree& own) {
+  if (const auto successor = successor_of(records, own.history)) {
     throw Superseded(archive, own.history, *successor);
   }
-  if (!is_new_to(archive, own.history)) return {};
-  std::vector<Pedigree> rivals = rivals_of(archive, own);
-  for (const Pedigree& rival : rivals) {
-    // One that has lost its files here, or had them elsewhere, is no new history.
-    if (descends_from(rival, own.history) ||
-        (own.was_archived && !descends_from(own, rival.history))) {
-      throw Superseded(archive, own.history, rival.history);
+  const auto folder = folder_of(archive, own.history);
+  const bool is_new = !folder || archived_files(*folder).empty();
+  std::set<std::uint64_t> kin = kin_of(archive, records, own);
+  for (const std::uint64_t history : kin) {
+    if (successor_of(records, history)) continue;
+    // Two that have never shared an archive have no record, so the one that began later counts.
+    if (is_new && !descends_from(own, history)) {
+      const Pedigree rival = pedigree_in(archive, history);
+      if (descends_from(rival, own.history) || rival.generation > own.generation) {
+        throw Superseded(archive, own.history, history);
+      }
     }
-    require_unattended(archive, rival.history);
+    require_unattended(archive, history);
   }
-  return rivals;
+  return kin;
 }
 
-// While the result lives, none of them can begin to be attended, nor be taken over by another.
-std::vector<PrivateFile> bar(const Directory& archive, const std::vector<Pedigree>& rivals,
-                             std::uint64_t successor, std::string_view words = "") {
-  std::vector<Directory> folders;
-  std::vector<PrivateFile> locks;
-  for (const Pedigree& rival : rivals) {
-    const Directory& folder =
-        folders.emplace_back(archive.path() / history_folder_name(rival.history));
-    require_unattended(archive, rival.history);
-    if (!locks.emplace_back(folder, attendance_file, O_RDWR | O_CREAT).try_lock() ||
-        folder.contains(record_file)) {
-      report_attended(archive, rival.history);
+// While the result lives, the history cannot begin to be attended, nor be replaced by a third.
+std::optional<PrivateFile> shut_out(const Directory& archive, const Replacement& planned) {
+  require_unattended(archive, planned.history);
+  try {
+    const auto folder = folder_of(archive, planned.history);
+    if (!folder) return std::nullopt;
+    PrivateFile lock(*folder, attendance_file, O_RDWR | O_CREAT);
+    if (!lock.try_lock() || successor_of(records_of(archive, planned.history), planned.history)
+                                    .value_or(planned.successor) != planned.successor) {
+      report_attended(archive, planned.history);
     }
+    return lock;
+  } catch (const DiskError&) {
+    return std::nullopt;  // An earlier history's folder may have been made read-only.
   }
-  for (const Directory& folder : folders) record(folder, successor, words);
-  return locks;
+}
+
+std::optional<PrivateFile> replace_all(const Directory& archive, const Replacements& records,
+                                       const std::set<std::uint64_t>& kin, std::uint64_t own) {
+  if (kin.empty()) return std::nullopt;
+  std::vector<std::optional<PrivateFile>> locks;
+  for (const std::uint64_t history : kin) {
+    if (!successor_of(records, history)) locks.push_back(shut_out(archive, {history, own}));
+  }
+  std::optional<PrivateFile> attendance;
+  try {
+    attendance = attend(archive.make_child(history_folder_name(own)));
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the archiver reports it.
+  }
+  for (const std::uint64_t history : kin) write_record(archive, {history, own});
+  return attendance;
 }
 
 }  // namespace
+
+std::uint64_t noted_generation(const Directory& folder) {
+  try {
+    if (!folder.contains(generation_file)) return 0;
+    const std::string text = read_needed_file(folder, generation_file);
+    std::uint64_t generation = 0;
+    std::from_chars(text.data(), text.data() + text.size(), generation);
+    return generation;
+  } catch (const Error&) {
+    return 0;
+  }
+}
 
 Pedigree Pedigree::of(std::uint64_t history, const std::optional<Accounts>& accounts) {
   Pedigree pedigree{history};
@@ -181,9 +254,8 @@ Pedigree Pedigree::of(std::uint64_t history, const std::optional<Accounts>& acco
 }
 
 Superseded::Superseded(const Directory& archive, std::uint64_t history, std::uint64_t successor)
-    : Error(fmt::format(
-          "the archive in {} shows that the database went on as {}", archive.path().string(),
-          successor != 0 ? "history " + history_folder_name(successor) : "another history")),
+    : Error(fmt::format("the archive in {} shows that the database went on as history {}",
+                        archive.path().string(), history_folder_name(successor))),
       folder_(std::make_shared<const std::filesystem::path>(archive.path() /
                                                             history_folder_name(history))) {}
 
@@ -193,63 +265,64 @@ PrivateFile attend(const Directory& folder) {
   return file;
 }
 
-void require_live(const Directory& archive, const Pedigree& own) { check_takeover(archive, own); }
+void require_live(const Directory& archive, const Pedigree& own) {
+  check_takeover(archive, all_records(archive, own.history), own);
+}
 
-std::optional<PrivateFile> take_archive_over(const Directory& archive, const Pedigree& own) {
-  const std::vector<PrivateFile> locks = bar(archive, check_takeover(archive, own), own.history);
-  if (locks.empty()) return std::nullopt;
-  try {
-    return attend(archive.make_child(history_folder_name(own.history)));
-  } catch (const DiskError&) {
-    return std::nullopt;  // The archiver needs that folder too, and reports it.
+void require_still_live(const Directory& archive, std::uint64_t history) {
+  if (const auto successor = successor_of(records_of(archive, history), history)) {
+    throw Superseded(archive, history, *successor);
   }
 }
 
-void require_no_running_ancestor(const Directory& archive, const Pedigree& own) {
-  for (const std::uint64_t ancestor : own.ancestors) {
-    if (ancestor != own.history && folder_of(archive, ancestor) &&
-        !successor_of(archive, ancestor)) {
-      require_unattended(archive, ancestor);
+std::optional<PrivateFile> take_archive_over(const Directory& archive, const Pedigree& own) {
+  const Replacements records = all_records(archive, own.history);
+  return replace_all(archive, records, check_takeover(archive, records, own), own.history);
+}
+
+// If this is cut short no history is live, and it can be repeated.
+void take_archive_back(const Directory& archive, const Pedigree& own) {
+  const Replacements records = all_records(archive, own.history);
+  const auto attendance = replace_all(archive, records, kin_of(archive, records, own), own.history);
+  for (const Replacement& record : records) {
+    if (record.history != own.history) continue;
+    for (const std::uint64_t history : {record.history, record.successor}) {
+      const auto folder = folder_of(archive, history);
+      if (folder && folder->remove(record.name())) folder->force();
     }
   }
 }
 
 std::optional<std::uint64_t> missing_successor_of(const Directory& archive, std::uint64_t history) {
-  const std::uint64_t successor = successor_of(archive, history).value_or(0);
-  return successor != 0 && !folder_of(archive, successor) ? std::optional(successor) : std::nullopt;
+  const Replacements records = records_of(archive, history);
+  const bool has_one = std::ranges::any_of(records, [&](const Replacement& record) {
+    return record.history == history && folder_of(archive, record.successor);
+  });
+  return has_one ? std::nullopt : successor_of(records, history);
 }
 
-void take_archive_back(const Directory& archive, const Pedigree& own) {
-  const auto locks = bar(archive, rivals_of(archive, own), own.history, given_up_words);
-  const auto folder = folder_of(archive, own.history);
-  if (folder && folder->remove(record_file)) folder->force();
-}
-
-// So was one whose successors lead only to one that was.
-bool was_given_up(const Directory& archive, std::uint64_t history) {
-  for (std::set<std::uint64_t> seen; seen.insert(history).second;) {
-    const auto text = record_of(archive, history);
-    if (!text) break;
-    if (text->find(given_up_words) != std::string::npos) return true;
-    history = successor_of(archive, history).value_or(history);
-  }
-  return false;
+bool was_given_up(const Directory& archive, const Pedigree& later, std::uint64_t earlier) {
+  return std::ranges::any_of(all_records(archive, earlier), [&](const Replacement& record) {
+    return record.history == later.history &&
+           (record.successor == earlier || descends_from(later, record.successor));
+  });
 }
 
 void require_no_unrecorded_successor(const Directory& archive, const Pedigree& own,
                                      std::span<const Epoch> epochs,
                                      std::optional<std::uint64_t> noted) {
-  const auto folder = folder_of(archive, own.history);
-  if (!folder || folder->contains(record_file)) return;
+  if (!folder_of(archive, own.history)) return;
+  const Replacements records = all_records(archive, own.history);
+  if (successor_of(records, own.history)) return;
   for (const std::uint64_t other : archived_histories(archive)) {
     try {
-      if (other == own.history || successor_of(archive, other)) continue;
+      if (other == own.history || successor_of(records, other)) continue;
       if (other != noted && !began_after(archive, other, own.history, own.origin, epochs)) continue;
     } catch (const Error&) {
       continue;  // This history needs none of it.
     }
     try {
-      record(*folder, other);
+      write_record(archive, {own.history, other});
     } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the next look finds the same.
     }
     throw Superseded(archive, own.history, other);

@@ -2,17 +2,22 @@
 #include "archive/format.hpp"
 #include "store/store.hpp"
 
-// An archive has one live history of each database. A history that is new to it takes it over, and
-// records that in the folders of the others, which bars them until an operator takes it back. Calls
-// throw DiskError.
+// An archive has one live history of each database: the last that was served with it. Each start
+// records that it replaces all the others, and one that has been replaced is refused until an
+// operator takes the archive back. Calls throw DiskError.
 namespace strake {
+
+inline constexpr const char* generation_file = "generation";
+
+// What that file of a database's or a history's folder says. Zero if it is missing or damaged.
+[[nodiscard]] std::uint64_t noted_generation(const Directory& folder);
 
 // What tells the histories of one database from those of another that shares its archive.
 struct Pedigree {
   std::uint64_t history = 0;
   std::string origin;  // Empty if it is unknown.
   std::vector<std::uint64_t> ancestors;
-  bool was_archived = false;  // Some archive has had files of this history.
+  std::uint64_t generation = 0;
 
   [[nodiscard]] static Pedigree of(std::uint64_t history, const std::optional<Accounts>& accounts);
 };
@@ -31,21 +36,21 @@ class Superseded : public Error {
 
 // Shows that a server or member of the history runs, for as long as the result lives.
 [[nodiscard]] PrivateFile attend(const Directory& folder);
-// Throws Superseded. If the history is new to the archive, also what take_archive_over() would.
+// Throws Superseded, or CopiedFolder while another history of the database is attended.
 void require_live(const Directory& archive, const Pedigree& own);
-// Does nothing more than require_live() unless the history is new to the archive. Throws
-// CopiedFolder while another is attended. The result attends this one, if there were others.
+// For one that has passed that check. It reads only its own folder.
+void require_still_live(const Directory& archive, std::uint64_t history);
+// As require_live(), and then replaces the others. The result attends this one, if there are any.
 [[nodiscard]] std::optional<PrivateFile> take_archive_over(const Directory& archive,
                                                            const Pedigree& own);
-// On an operator's word, makes the history the live one again, and gives up those that followed it.
-// Throws CopiedFolder while one of those is attended.
+// The same on an operator's word, for a history that was replaced.
 void take_archive_back(const Directory& archive, const Pedigree& own);
-// Throws CopiedFolder for a trial that release 0.3 let into the archive, beside its original.
-void require_no_running_ancestor(const Directory& archive, const Pedigree& own);
-// The history that took the archive over from this one, if the archive has no folder of it.
+// One that replaced the history, if the archive has a folder of none that did.
 [[nodiscard]] std::optional<std::uint64_t> missing_successor_of(const Directory& archive,
                                                                 std::uint64_t history);
-[[nodiscard]] bool was_given_up(const Directory& archive, std::uint64_t history);
+// Whether the database went back from the `later` history to an ancestor, or to `earlier`.
+[[nodiscard]] bool was_given_up(const Directory& archive, const Pedigree& later,
+                                std::uint64_t earlier);
 
 // Release 0.3 recorded no takeover. This throws Superseded for the history that it has `noted`, or
 // one whose commits were all made after this one was last served with the archive.

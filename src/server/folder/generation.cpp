@@ -1,7 +1,6 @@
 #include "folder/generation.hpp"
 
-#include <charconv>
-
+#include "archive/state.hpp"
 #include "files/private_file.hpp"
 #include "folder/member_file.hpp"
 
@@ -9,12 +8,8 @@ namespace strake {
 
 std::uint64_t generation_of(const Directory& folder) {
   try {
-    if (MemberFile::is_in(folder)) return MemberFile::read(folder).generation;
-    if (!folder.contains(generation_file)) return 0;
-    const std::string text = read_needed_file(folder, generation_file);
-    std::uint64_t generation = 0;
-    std::from_chars(text.data(), text.data() + text.size(), generation);
-    return generation;
+    return MemberFile::is_in(folder) ? MemberFile::read(folder).generation
+                                     : noted_generation(folder);
   } catch (const Error&) {
     return 0;
   }
@@ -32,6 +27,14 @@ void begin_generation(const Directory& folder, std::uint64_t known) {
 void raise_generation(const Directory& folder, std::uint64_t generation) {
   if (generation <= generation_of(folder)) return;
   replace_file(folder, generation_file, std::to_string(generation) + '\n');
+}
+
+Pedigree pedigree_of(const Directory& database, std::uint64_t history,
+                     const std::optional<Accounts>& accounts) {
+  Pedigree pedigree = Pedigree::of(history, accounts);
+  pedigree.ancestors.push_back(ArchiveState::history_in(database));
+  pedigree.generation = generation_of(database);
+  return pedigree;
 }
 
 }  // namespace strake

@@ -1,5 +1,5 @@
 #pragma once
-#include "store/directory.hpp"
+#include "archive/succession.hpp"
 
 // A folder's generation rises whenever an operator makes it the database's home: by `cluster init`,
 // `force` or `dissolve`, or by beginning a new history in it. A cluster's clients pass over a
@@ -7,8 +7,6 @@
 // rises even if the command starts from a backup or an old folder. Whatever the clock says, it is
 // past any that the folder, the backup or the archive knows of.
 namespace strake {
-
-inline constexpr const char* generation_file = "generation";
 
 // Zero if there has been no such command, or its record is damaged.
 [[nodiscard]] std::uint64_t generation_of(const Directory& folder);
@@ -18,5 +16,8 @@ inline constexpr const char* generation_file = "generation";
 void begin_generation(const Directory& folder, std::uint64_t known = 0);
 // For a history's folder in an archive. Throws DiskError.
 void raise_generation(const Directory& folder, std::uint64_t generation);
+// Its ancestors include the history that the database last archived.
+[[nodiscard]] Pedigree pedigree_of(const Directory& database, std::uint64_t history,
+                                   const std::optional<Accounts>& accounts);
 
 }  // namespace strake

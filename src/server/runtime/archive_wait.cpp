@@ -9,6 +9,7 @@
 #include "base/mutex.hpp"
 #include "core/status.hpp"
 #include "folder/errors.hpp"
+#include "folder/generation.hpp"
 #include "net/threads.hpp"
 #include "runtime/archive_hooks.hpp"
 #include "runtime/archive_watch.hpp"
@@ -93,7 +94,6 @@ class ArchiveInquiry {
     } catch (const DiskError&) {
       return;  // It is not needed, and the archiver reports it.
     }
-    require_no_running_ancestor(*archive, pedigree_);
     std::ignore = take_archive_over(*archive, pedigree_);
   }
 

@@ -110,12 +110,13 @@ class ArchiveWatch::Rounds {
   void look() {
     const Directory archive(archive_);
     const auto own = archive.find_child(history_folder_name(pedigree_.history));
-    if (own || named_) require_live(archive, pedigree_);
-    if (named_ && !attendance_) require_no_running_ancestor(archive, pedigree_);
-    if (!own) return;
-    if (!attendance_ || !attendance_->is_at(*own)) {
+    if (own && attendance_ && attendance_->is_at(*own)) {
+      require_still_live(archive, pedigree_.history);
+    } else {
+      if (own || named_) require_live(archive, pedigree_);
+      if (!own) return;
       attendance_ = attend(*own);
-      require_live(archive, pedigree_);  // It may have waited for a takeover.
+      require_still_live(archive, pedigree_.history);  // It may have waited for a takeover.
     }
     raise_generation(*own, generation_);
   }

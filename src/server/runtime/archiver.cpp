@@ -7,6 +7,7 @@
 
 #include "archive/link.hpp"
 #include "base/priority.hpp"
+#include "folder/generation.hpp"
 #include "net/threads.hpp"
 #include "runtime/archive_watch.hpp"
 #include "store/replica/replica.hpp"
@@ -177,7 +178,11 @@ void Archiver::open() {
   // Not the folders above, whose absence may mean that a disk is not mounted.
   if (fs::create_directory(setup_.archive)) Directory(setup_.archive / "..").force();
   const Directory archive(setup_.archive);
-  if (auto attendance = take_archive_over(archive, pedigree_)) attendance_ = std::move(attendance);
+  if (!setup_.serves) {
+    require_live(archive, pedigree_);
+  } else if (auto attendance = take_archive_over(archive, pedigree_)) {
+    attendance_ = std::move(attendance);
+  }
   const Directory folder = archive.make_child(name);
   writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
                   /*for_backup=*/gate_.announced() > afresh_for_);
@@ -324,7 +329,8 @@ ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder,
            .is_inherited = [&folder] { return folder.is_inherited(); },
            .tail_bytes = use == Use::catching_up ? 0 : ArchiveTail::usual_bytes,
            .reign = use == Use::succeeding ? std::optional(store->replica().log().progress().term)
-                                           : std::nullopt},
+                                           : std::nullopt,
+           .serves = use != Use::catching_up},
           store, gate, alarm),
       thread_(net::start_thread("strake-archive", [this] {
         set_priority(Priority::urgent);  // Commits wait for it, as for the log's thread.

@@ -28,6 +28,7 @@ class Archiver {
     std::uint64_t tail_bytes = ArchiveTail::usual_bytes;  // Zero for none.
     std::launch slow_work = std::launch::async;           // Forcing files, and reading bad ones.
     std::optional<Term> reign;                            // For a primary of a cluster.
+    bool serves = true;                                   // A command takes no archive over.
   };
 
   Archiver(Setup setup, RevocableRef<Store> store, ArchiveGate& gate, Alarm& alarm);

@@ -103,7 +103,10 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
       doubting([&] {
         const auto other = ArchiveReader::open(archive, history);
         auto span = other ? look_at(*other) : std::nullopt;
-        if (span && !was_given_up(Directory(archive), history)) spans.push_back(*std::move(span));
+        if (span &&
+            !was_given_up(Directory(archive), Pedigree::of(history, span->newest), own.history())) {
+          spans.push_back(*std::move(span));
+        }
       });
     }
   });
