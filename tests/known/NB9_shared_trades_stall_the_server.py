@@ -1,4 +1,4 @@
-"""A read-only account's updates, which have all traded the same keys, hold up nobody as they end."""
+"""A read-only account's updates, which have traded the same keys, hold up nobody as they end."""
 
 import socket
 import ssl
