@@ -124,6 +124,8 @@ Report Member::State::report(Time now) const {
     if (unreachable) add(Trouble::unreachable);
   } else if (left_for != Trouble::none) {
     self.trouble = left_for;
+  } else if (self.role == Role::recovering && disk_trouble != Trouble::none) {
+    self.trouble = disk_trouble;
   }
   if (!parts.is_member(parts.name())) self.trouble = Trouble::not_a_member;
   if (election.has_won()) self.role = Role::candidate;
