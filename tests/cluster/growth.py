@@ -116,3 +116,25 @@ def test_a_joiner_that_is_replaced_before_its_copy_leaves_no_doubt():
         ),
     )
     cluster.put("part", "confirmed")
+
+
+def test_the_third_joins_after_the_seconds_etcd_has_died():
+    cluster = Cluster()
+    first, second, third = cluster.machines
+    cluster.begin()
+    second.enter("join", url=cluster.url)
+    second.start()
+    cluster.await_status(lambda status: second.name in status["in_sync"])
+    cluster.put("part", "saved")
+    os.kill(second.await_etcd(), signal.SIGKILL)
+    cluster.await_problem("cluster vouch")
+
+    def mends_etcd():
+        cli("cluster", "vouch", first.folder)
+        return len(cluster.status().get("etcd_voters", [])) == 2
+
+    assert within(HANG_TIME, mends_etcd)
+    third.enter("join", url=cluster.url)
+    third.start()
+    cluster.await_whole()
+    assert cluster.get("part") == "saved"

@@ -33,8 +33,13 @@ bool has_lost_etcd(const cluster::Status& status) {
   const auto runs_without_vote = [](const cluster::MemberStatus& member) {
     return member.role != cluster::Role::unknown && !member.votes;
   };
-  return !status.register_answers && std::ranges::any_of(status.members, runs_without_vote) &&
-         std::ranges::count_if(status.members, &cluster::MemberStatus::in_sync) == 1;
+  const auto absent =
+      std::ranges::count(status.members, cluster::Role::unknown, &cluster::MemberStatus::role);
+  const bool mends_itself =
+      status.members.size() - absent == cluster::full_cluster &&
+      std::ranges::count_if(status.members, &cluster::MemberStatus::in_sync) != 1;
+  return serving_primary(status) && !status.register_answers && !mends_itself &&
+         std::ranges::any_of(status.members, runs_without_vote);
 }
 
 std::string obstacle_in(const cluster::Status& status) {

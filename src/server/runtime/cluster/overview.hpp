@@ -7,7 +7,7 @@ namespace strake::server {
 
 // The member that clients can use just now, if there is one.
 [[nodiscard]] std::optional<cluster::Address> serving_primary(const cluster::Status& status);
-// Whether the first member, still alone in sync, has lost its quorum with a joiner that restarted.
+// Whether a primary serves on without a quorum in etcd, and a new founding would need `vouch`.
 [[nodiscard]] bool has_lost_etcd(const cluster::Status& status);
 // Why there is none.
 [[nodiscard]] std::string obstacle_in(const cluster::Status& status);
