@@ -13,6 +13,7 @@ Feed::Feed(Parts& parts, OpenStore& open, const Outflow& outflow, Name name)
 void Feed::on_ack(Ack ack, Time now) {
   heard_ = now;
   link_lost_ = false;
+  if (parts_.in_sync(name_)) unreadable_at_.clear();
   answered_ = std::max(answered_, std::min(ack.answered, now));
   if (ack.streamed > streamed_) {
     streamed_ = std::min(ack.streamed, now);
@@ -93,6 +94,7 @@ void Feed::on_old_log(const OldLog& old, Time now) {
   }
   stream_.next_read = now;
   stream_.unreadable_since.reset();
+  if (!old.groups.empty()) unreadable_at_.clear();
   stream_.fit = Fit::on_log;
   stream_.old = RecentLog(stream_.sent);
   for (const Buffer& group : old.groups) stream_.old.add(group);
@@ -109,6 +111,7 @@ void Feed::on_unreadable(Time now) {
   }
   if (!stream_.unreadable_since) {
     stream_.unreadable_since = now;
+    unreadable_at_.insert(stream_.sent.address);
     parts_.host.note("the log that " + name_ + " lacks is damaged on this disk");
   }
   repairer_.on_damage(stream_.sent);

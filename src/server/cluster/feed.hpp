@@ -43,6 +43,8 @@ class Feed {
   // Whether it is less than `allowed` behind, even if its disk is slow or full.
   [[nodiscard]] bool keeps_up(bool in_sync, Duration allowed, Time now) const;
   [[nodiscard]] bool slow() const { return slowness_.slow(); }
+  // Whether two copies have not got it past log that this member cannot read.
+  [[nodiscard]] bool cannot_read_log() const { return unreadable_at_.size() > 2; }
 
  private:
   enum class Fit : std::uint8_t { unknown, on_log, out_of_reach, diverged };
@@ -81,7 +83,8 @@ class Feed {
   std::optional<Duration> quickest_lately_;
   Lateness lateness_;
   Slowness slowness_{parts_.settings};
-  bool link_lost_ = false;  // Since it was last heard.
+  bool link_lost_ = false;                 // Since it was last heard.
+  std::set<std::uint64_t> unreadable_at_;  // Since any old log was last read.
   Stream stream_;
 };
 

@@ -158,7 +158,11 @@ void Leadership::advance(Time now) {
   };
   if (!parts_.others(now, cannot_follow).empty()) expects_answers_from_ = now;
   if (!change_ || !change_->swap) plan_change(now);
-  if (change_ && !change_->swap && ready(*change_)) begin_swap(now);
+  if (change_ && !change_->swap && ready(*change_)) {
+    const bool shared = change_->in_sync.size() > 1;
+    if (shared && parts_.membership.stage == Stage::alone) parts_.membership.stage = Stage::first;
+    if (!shared || parts_.saved.stage != Stage::alone) begin_swap(now);
+  }
   if (change_ && change_->swap) change_->swap->send_if_due(parts_, now);
   replicate(now);
 }

@@ -40,6 +40,10 @@ class Leadership {
   // the register and cannot reach it.
   [[nodiscard]] bool stranded(Time now) const;
   [[nodiscard]] Trouble trouble(const Name& name, Time now) const;
+  // As Feed's, for any.
+  [[nodiscard]] bool cannot_read_log() const {
+    return std::ranges::any_of(feeds_, [](const auto& it) { return it.second.cannot_read_log(); });
+  }
   // Whether that member could take over now.
   [[nodiscard]] bool could_succeed(const Name& name, Time now) const;
 

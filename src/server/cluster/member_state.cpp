@@ -120,6 +120,7 @@ Report Member::State::report(Time now) const {
     add(watch.trouble(now));
     add(disk_trouble);
     if (follower) add(follower->trouble());
+    if (leadership && leadership->cannot_read_log()) add(Trouble::log_damaged);
     if (!parts.has_read_register()) add(Trouble::no_voter);
     if (unreachable) add(Trouble::unreachable);
   } else if (left_for != Trouble::none) {
@@ -373,11 +374,13 @@ void Member::State::on_report(const Name& from, const Report& report, Time now) 
   const bool same_register =
       parts.has_read_register() && theirs.version.founding <= parts.founding.number;
   if (theirs.version > own.version && !same_register) set_members(theirs.members, theirs.version);
+  // A primary counts a joiner only as it adds that to the in-sync set.
+  const bool counts = !leadership && !report.awaits_first_copy();
   if (parts.is_member(from)) {
-    if (own.stage == Stage::alone && !report.awaits_first_copy()) own.stage = Stage::first;
+    if (own.stage == Stage::alone && counts) own.stage = Stage::first;
     if (theirs.stage == Stage::formed) own.stage = Stage::formed;
   }
-  if (parts.is_member(from) && (parts.saved.stage != Stage::alone || report.awaits_first_copy())) {
+  if (parts.is_member(from) && (parts.saved.stage != Stage::alone || !counts)) {
     parts.peers.on_heard(from, now);
     parts.peers.on_report(from, report);
     if (report.revision != 0) std::ignore = heeds(from, report.term, now);

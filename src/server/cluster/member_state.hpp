@@ -16,7 +16,7 @@ namespace strake::cluster {
 //    whole log, in this process and founding and on this copy of the store.
 // 3. It follows, leads or takes a copy, never two at once. After leading, it reopens its store.
 // 4. Its disk records the founding, and that it has met another member, before it begins to follow
-//    or feed one.
+//    one or adds one to the in-sync set.
 struct Member::State {
   State(const Settings& settings, Membership membership, Disk& disk, Host& host,
         Register& the_register, Time now);

@@ -78,6 +78,7 @@ void StoreKeeper::want_copy(bool wanted, const std::optional<Name>& primary, Tim
                       name == primary);
   };
   copy_.emplace(parts_, disk_, std::ranges::min(sources, {}, cost), now);
+  copy_began_ = now;
   // Should this copy fail, a standby is passed over once, and a primary gives way to any standby.
   failed_source_ = copy_->from() == primary ? Name() : copy_->from();
 }
@@ -94,7 +95,11 @@ void StoreKeeper::end_copy_if_failed(Time now) {
   constexpr int longer_without_room = 10;
   if (!copy_ || copy_->stage() < CopyReceiver::Stage::failed) return;
   lacked_room_ = copy_->stage() == CopyReceiver::Stage::no_room;
-  next_copy_ = now + parts_.settings.copy_retry * (lacked_room_ ? longer_without_room : 1);
+  const Duration least = parts_.settings.copy_retry;
+  // Each try has its sender read a whole store.
+  next_copy_ =
+      now + least +
+      (lacked_room_ ? longer_without_room * std::min(now - copy_began_, least) : Duration());
   copy_.reset();
 }
 
@@ -168,13 +173,12 @@ void StoreKeeper::on_damaged_log(const DamagedLog& damage) {
 }
 
 // Giving up the log's end leaves a doubt that only a primary ends, and two doubts allow none. So
-// that waits for as long as it might be avoided, unless another member has caught up.
+// that waits for as long as it might be avoided.
 bool StoreKeeper::should_keep_end(Time now) const {
   const auto has_no_log = [](const Report& it) {
     return it.trouble == Trouble::log_damaged || it.role == Role::empty || it.role == Role::copying;
   };
-  return parts_.others(now, &Report::trusted).empty() &&
-         parts_.others(now, has_no_log).size() + 1 < parts_.membership.members.size();
+  return parts_.others(now, has_no_log).size() + 1 < parts_.membership.members.size();
 }
 
 void StoreKeeper::end_mending_if_over(Time now) {

@@ -99,6 +99,7 @@ class StoreKeeper {
   bool mended_in_vain_ = false;
   std::optional<CopyReceiver> copy_;
   Name failed_source_;
+  Time copy_began_;
   Time next_copy_ = Time::min();
   bool lacked_room_ = false;  // For the last copy.
   bool copied_ = false;       // Since it was last open.

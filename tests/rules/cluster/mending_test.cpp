@@ -380,6 +380,16 @@ TEST_F(Copies, NoneIsNeededThoughTheOthersRestartWhileAStandbyIsAway) {
   EXPECT_EQ(copies(c), 0);
 }
 
+TEST_F(Copies, NA11EndOnceAPrimaryThatCannotReadItsLogHandsOver) {
+  a.before_disk = [](const SimDisk::Operation& operation) {
+    return operation.kind == SimDisk::Operation::Kind::read && operation.name.starts_with("log/");
+  };
+  drop(c);
+  c.start();
+  EXPECT_TRUE(soon([&] { return cluster::contains(in_sync(), "c"); }, 30s));
+  heal();
+}
+
 TEST_F(Copies, OneGoesOnThroughAFailover) {
   c.stop(Crash::power_loss);
   c.empty_disk();

@@ -305,6 +305,19 @@ TEST_F(FirstCopy, LeavesTheFirstMemberAloneIfItNeverEnds) {
   EXPECT_EQ(truth(p), "1");
 }
 
+TEST_F(FirstCopy, LD8LeavesTheFirstMemberAloneUntilItsJoinerIsInSync) {
+  heal();
+  intercept<cluster::Ack>(b, a, [](const auto& /*ack*/) { return Fate::lose; });
+  ASSERT_TRUE(soon([&] { return b.process().report().register_works; }, 20s));
+  pass(1s);
+  b.stop(Crash::power_loss);
+  restart(a);
+  ASSERT_EQ(a.vouch(), std::nullopt);
+  EXPECT_EQ(truth(p), "1");
+  b.start();
+  expect_the_cluster_to_form();
+}
+
 TEST_F(FirstCopy, IsNotWaitedForByAFirstMemberThatRestarts) {
   restart(a);
   pass(1s);
