@@ -144,6 +144,36 @@ TEST_P(ArchiveCompatibility, CarriesTheBackupToTheLastCommit) {
   expect_to_carry_on("database");
 }
 
+TEST_P(ArchiveCompatibility, CarriesTheBackupAcrossTheUpgrade) {
+  const fs::path archive = copy.path() / "archive";
+  fs::rename(copy.path() / "database", server.folder());
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
+  fs::remove(server.folder() / "archive-link");  // It names where the fixture was made.
+  server.set_flags({"--archive", archive});
+  server.start();
+  connect().update([](Transaction& tx) {
+    tx.bind("upgraded", tx.create(tx.file("old").value(), bytes_of("later")));
+  });
+  const auto contents = [&] {
+    Database db = connect();
+    return contents_of(db);
+  };
+  const Contents wanted = contents();
+  ASSERT_TRUE(eventually([&] {
+    const auto status = nlohmann::json::parse(connect().status_json());
+    return status.at("archive").at("commit") == status.at("commit");
+  }));
+  server.stop();
+  fs::remove_all(server.folder());
+
+  EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  ASSERT_THAT(
+      run_strake({"restore", copy.path() / "backup", server.folder(), "--archive", archive}),
+      succeeds());
+  server.start();
+  expect_contents(contents(), wanted);
+}
+
 INSTANTIATE_TEST_SUITE_P(Formats, ArchiveCompatibility, testing::Values("format-4"));
 
 }  // namespace

@@ -111,7 +111,7 @@ bool shows_no_backup(const Directory& folder, std::uint64_t history, CommitNumbe
       const auto earlier = std::exchange(format, reader.records().format());
       if (earlier == format) return false;
       const bool pruned = reader.header() && reader.header()->previous;
-      if (!earlier && (pruned || format == record_format)) return false;
+      if (!earlier && (pruned || format >= logged_accounts_format)) return false;
     }
     return format.has_value();
   } catch (const Error&) {

@@ -89,13 +89,13 @@ void write_record(const Directory& archive, const Replacement& record) {
   if (failure && !written) throw DiskError(*failure);
 }
 
-// Every file of this format has all the accounts, so any that can be read will do.
+// From format 4 on, every file has all the accounts, so any that can be read will do.
 std::optional<Accounts> any_accounts_in(const Directory& folder, std::uint64_t history) {
   const std::vector<CommitNumber> files = archived_files(folder);
   for (const CommitNumber file : std::views::reverse(files)) {
     try {
       ArchiveFileReader reader(folder, history, file);
-      if (reader.header() && reader.records().format() != record_format) break;
+      if (reader.header() && reader.records().format() < logged_accounts_format) break;
       reader.drop_leading_parts();
       while (const auto next = reader.next()) {
         const auto* change = std::get_if<AccountRecord>(&*next);

@@ -25,7 +25,7 @@ Accounts inherited_accounts(const Directory& folder, const Keys& keys) {
 }
 
 void require_inherited_accounts(const Folder& folder, Disk& disk) {
-  if (!storage::has_older_format(disk)) return;
+  if (!storage::predates_logged_accounts(disk)) return;
   std::ignore = inherited_accounts(folder.directory(), folder.keys());
 }
 

@@ -68,7 +68,7 @@ std::optional<Accounts> read_accounts(Disk& disk, const Root& root) {
 }  // namespace
 
 std::optional<Accounts> stored_accounts(Disk& disk) {
-  if (has_older_format(disk)) return std::nullopt;
+  if (predates_logged_accounts(disk)) return std::nullopt;
   for (int tries = 1;; ++tries) {
     const Root root = root_with_end(disk);
     try {

@@ -149,7 +149,7 @@ AccountAnswer AccountAdmin::take(const CommandReply& reply) {
     throw NoAnswer(failure.message, /*was_sent=*/false);
   }
   PosixDisk disk(folder_.directory(), PosixDisk::Access::peek);
-  if (!storage::has_older_format(disk)) std::get<protocol::Failure>(reply).raise();
+  if (!storage::predates_logged_accounts(disk)) std::get<protocol::Failure>(reply).raise();
   throw Denied(
       "the server is of an earlier release, so nothing was changed; use its own `strake`, or "
       "restart it with this one");

@@ -9,7 +9,7 @@ namespace strake::storage {
 namespace {
 
 constexpr std::uint64_t magic = 0x4244'454b'4152'5453;  // "STRAKEDB"
-constexpr std::uint32_t format_version = 4;             // Format 2 was never released.
+constexpr std::uint32_t format_version = 5;             // Format 2 was never released.
 
 struct Stamp {
   std::uint64_t magic = 0;
@@ -53,11 +53,11 @@ std::optional<StampedRoot> decode_copy(const Disk& disk, Bytes block) {
   try {
     const auto stamp = Decoder(*payload).get<Stamp>();
     if (stamp.magic != magic) return std::nullopt;
-    if (stamp.version == format_version) return decode<StampedRoot>(*payload);
+    if (stamp.version == format_version || stamp.version == 4) return decode<StampedRoot>(*payload);
     if (stamp.version == 3) return upgrade(decode<Format3Root>(*payload));
     if (stamp.version == 1) return upgrade({decode<Format1Root>(*payload)});
     throw Corrupt(
-        fmt::format("{} has format {}, and this server reads 1, 3 and {}. Use a matching server",
+        fmt::format("{} has format {}, and this server reads 1, 3, 4 and {}. Use a matching server",
                     disk.path(root_name), stamp.version, format_version));
   } catch (const Malformed&) {
     return std::nullopt;
@@ -103,7 +103,7 @@ StampedRoot read_stamped_root(Disk& disk) {
 
 Root read_root(Disk& disk) { return read_stamped_root(disk).root; }
 
-bool has_older_format(Disk& disk) { return read_stamped_root(disk).stamp.version < format_version; }
+std::uint32_t format_of(Disk& disk) { return read_stamped_root(disk).stamp.version; }
 
 void write_root(File& file, const Root& root) {
   Blocks memory;

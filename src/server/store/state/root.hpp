@@ -38,12 +38,13 @@ struct Root {
 // Throws NotFound if the disk holds no database, and Corrupt or DiskError if neither copy of the
 // root can be used.
 [[nodiscard]] Root read_root(Disk& disk);
-// Whether an earlier release wrote it. Throws the same.
-[[nodiscard]] bool has_older_format(Disk& disk);
+// These two throw the same.
+[[nodiscard]] std::uint32_t format_of(Disk& disk);
+[[nodiscard]] inline bool predates_logged_accounts(Disk& disk) { return format_of(disk) < 4; }
 // Writes two copies, one after the other, so that neither a crash nor damage to one loses it.
 void write_root(File& file, const Root& root);
 // Makes both copies durably equal to the root that was read, without risking a good one. This
-// is also the store's whole migration, so it comes before anything of format 4 is written.
+// is also the store's whole migration, so it comes before anything of format 5 is written.
 void repair_root(File& file, const Root& root);
 inline constexpr std::uint64_t root_bytes = 2 * block_size;
 
