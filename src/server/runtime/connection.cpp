@@ -39,16 +39,13 @@ bool begins_work(const protocol::ClientMessage& message) {
          (news.begun.empty() ? !news.anchored.empty() : news.begun.front().retries == 0);
 }
 
-// The key of the housekeeping that is under way once the message has been taken, or zero.
-protocol::Key housekeeping_after(const protocol::ClientMessage& message, protocol::Key before) {
-  protocol::Key key = before;
+// Keeps the keys of the housekeeping that is under way once the message has been taken.
+void note_housekeeping(const protocol::ClientMessage& message, HashSet<protocol::Key>& keys) {
   for (const protocol::Begin& begin : message.disclosure.begun) {
-    if (begin.yields) key = begin.key;
+    if (begin.yields) keys.insert(begin.key);
   }
-  const auto* commit = std::get_if<protocol::Commit>(&message.request);
-  const bool ends = (commit != nullptr && commit->key == key) ||
-                    std::ranges::count(message.disclosure.ended, key) > 0;
-  return ends ? 0 : key;
+  if (const auto* commit = std::get_if<protocol::Commit>(&message.request)) keys.erase(commit->key);
+  for (const protocol::Key key : message.disclosure.ended) keys.erase(key);
 }
 
 }  // namespace
@@ -212,8 +209,8 @@ void Connection::serve_messages(bool behind, bool crowded) {
   for (std::size_t served = 0; !ending_ && has_next() && host_.may_serve(); ++served) {
     if (!host_.service_.is_ready_for(*session_)) return;
     // A split that waited in the backlog would let its leaf swell, and so slow everyone further.
-    housekeeping_ = housekeeping_after(*next_, housekeeping_);
-    const bool fresh = crowded && housekeeping_ == 0 && begins_work(*next_);
+    note_housekeeping(*next_, housekeeping_);
+    const bool fresh = crowded && housekeeping_.empty() && begins_work(*next_);
     const bool long_one = fresh || gives_way(*next_);
     if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
       return postpone_reading(fresh ? Work::fresh : Work::begun);

@@ -78,7 +78,7 @@ class Connection final : public Task, public serving::Transport {
   bool said_goodbye_ = false;
   bool disconnected_ = false;       // Only what waits in `intake_` is left.
   bool postponed_ = false;          // It reads no more until its turn behind the others.
-  protocol::Key housekeeping_ = 0;  // An open update that yields, such as a split.
+  HashSet<protocol::Key> housekeeping_;  // Open updates that yield, such as a split.
 
   std::atomic<bool> ousted_ = false;     // By the pool.
   std::atomic<bool> ending_ = false;     // Changes under the latch.
