@@ -139,5 +139,30 @@ TEST_F(Locks, ACertifierThatIsBetweenSlicesDoesNotComeToLocksThatItHasLost) {
   EXPECT_TRUE(table.await_certification(a, 1));
 }
 
+TEST_F(Locks, ALenientWriterThatTakesMoreWakesTheReadersThatMayNowPass) {
+  const Granule page = Granule::of(PageId{9});
+  const auto write = [&](Locker& locker, Serial last) {
+    ObjectSet objects;
+    objects.add(ObjectSet::Range{0, last});
+    return table.acquire(locker, page, Lock::writing(objects), {});
+  };
+  const auto read = [&] { return table.acquire(c, page, Lock::reading(ObjectSet(Serial{1})), {}); };
+  Locker first{4};
+  Locker last{5};
+  ASSERT_TRUE(write(first, 0));
+  ASSERT_FALSE(write(a, 0) || write(b, 1) || write(last, 0));
+  ASSERT_TRUE(table.await_certification(first, 1));  // So a and b go in a relay.
+  table.release(first);
+  table.release(last);
+  ASSERT_TRUE(write(a, 0));
+  table.set_lenient(a, true);
+  c.set_quick();
+  ASSERT_FALSE(read());
+  std::ignore = table.take_woken();
+  ASSERT_TRUE(write(a, 1));
+  EXPECT_THAT(table.take_woken(), testing::Contains(c.id()));
+  EXPECT_TRUE(read());
+}
+
 }  // namespace
 }  // namespace strake::core

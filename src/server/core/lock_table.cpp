@@ -48,7 +48,7 @@ bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time 
     return false;
   }
   grant(locker, held, entry, queued ? locker.waits_.front().lock : lock, now);
-  if (queued && locker.lenient_) wake_quick_readers(entry);
+  if (locker.lenient_ && (queued || !lock.write.empty())) wake_quick_readers(entry);
   stop_waiting(locker);
   return true;
 }
