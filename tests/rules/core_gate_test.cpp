@@ -50,6 +50,7 @@ struct Replies final : serving::Transport {
   void send(const protocol::ServerFrame& frame) override {
     if (const auto* message = std::get_if<protocol::ServerMessage>(&frame)) {
       for (const protocol::Answer& answer : message->answers) all.push_back(answer.reply);
+      seen = message->seen;
     }
   }
   bool congested(unsigned /*under_way*/) override { return false; }
@@ -58,6 +59,7 @@ struct Replies final : serving::Transport {
   void close() override {}
 
   std::vector<protocol::Reply> all;
+  protocol::MessageNumber seen = 0;
 };
 
 class CrowdedGate : public testing::Test {
@@ -132,6 +134,22 @@ TEST_F(CrowdedGate, ADurableStateThatIsParkedGoesBeforeAClose) {
   ASSERT_TRUE(replies->all.empty());
   service.on_close(*writer);
   EXPECT_EQ(replies->all.size(), 1U);
+}
+
+// A client takes it that its watches have had all news up to a message that has been seen.
+TEST_F(CrowdedGate, NB2AMessageThatItsSessionsEndOvertakesIsNotSeen) {
+  const Session watcher = connect();
+  const Session administrator =
+      service.on_open(std::make_shared<Replies>(), {.role = Role::administrator}, {});
+  service.on_message(*watcher, {.request = protocol::TakePages{.count = 1}});
+  host.busy = true;
+  service.on_forced(store.flush().value());
+  service.on_message(*administrator, {.request = protocol::End{.session = 1}});
+  service.on_message(*watcher, {.request = protocol::TakeWatch{.key = 1, .since = 0}});
+  while (!service.is_ready_for(*watcher)) std::ignore = service.on_timer();
+  service.respond(*watcher);
+  ASSERT_EQ(replies->all.size(), 1U);
+  EXPECT_LT(replies->seen, 2U);
 }
 
 }  // namespace

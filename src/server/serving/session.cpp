@@ -59,6 +59,8 @@ std::optional<PendingReply> Session::next_pending_reply() {
       mailbox.look(pending_replies_ < most_pending_replies && !congested);
   if (closed) {
     auto [last, farewell] = mailbox.take_parting();
+    // Later messages may have been skipped, and the notices that they called for have been dropped.
+    seen_ = told_seen_;
     if (last) send(std::move(*last));
     if (farewell) transport_->send(*farewell);
     std::exchange(transport_, nullptr)->close();
@@ -212,7 +214,7 @@ void Session::track(const Gathering& gathering, protocol::Pages& pages) {
 }
 
 void Session::send(protocol::ServerMessage message) {
-  message.seen = seen_;
+  message.seen = told_seen_ = seen_;
   dependencies_.traffic.messages_sent.fetch_add(1, std::memory_order_relaxed);
   transport_->send(std::move(message));
 }

@@ -74,6 +74,7 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   Latch latch_;
   std::shared_ptr<Transport> transport_ STRAKE_GUARDED_BY(latch_);  // Null once it is closed.
   protocol::MessageNumber seen_ STRAKE_GUARDED_BY(latch_) = 0;
+  protocol::MessageNumber told_seen_ STRAKE_GUARDED_BY(latch_) = 0;  // In its last message.
   unsigned pending_replies_ STRAKE_GUARDED_BY(latch_) = 0;
   std::vector<PageId> with_redo_ STRAKE_GUARDED_BY(latch_);  // As its last fetch said.
   Time redo_until_ STRAKE_GUARDED_BY(latch_);
