@@ -5,6 +5,7 @@
 #include "core/claim_table.hpp"
 #include "core/lock_table.hpp"
 #include "core/topic.hpp"
+#include "model/bucket.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 
@@ -68,6 +69,27 @@ class BoundedWork : public Stage {
 
   std::vector<Transaction> reading;
 };
+
+TEST_F(BoundedWork, NB9ManyUpdatesThatTradeForTheSameKeys) {
+  const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("keys"); });
+  protocol::Trade trade{page_of(q), static_cast<PageId>(index)};
+  while (trade.absent.size() < 50) trade.absent.push_back(trade.absent.size());
+  expect_linear(20, [&](int count) {
+    RawClient guest(world, "guest");
+    return steps_of([&] {
+      protocol::Disclosure ending;
+      for (protocol::Key key = 1; std::cmp_less_equal(key, count); ++key) {
+        guest.ask(protocol::Ping{},
+                  {.begun = {{.key = key}},
+                   .progress = {{.key = key,
+                                 .read = {{trade.leaf, ObjectSet(tree::header_serial)}},
+                                 .trades = {trade}}}});
+        ending.ended.push_back(key);
+      }
+      EXPECT_EQ(cause_of(guest.ask(protocol::Ping{}, ending)), std::nullopt);
+    });
+  });
+}
 
 TEST_F(BoundedWork, E28AWideCommitAgainstManyReaders) {
   expect_linear(10, [&](int count) {

@@ -1,4 +1,5 @@
 #include "engine/page_cache.hpp"
+#include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -243,6 +244,27 @@ TEST_F(SharedPool, BT2AbortsTheUpdateOfASmallerSessionRatherThanEndALargerOne) {
   pass(2 * lease);
   EXPECT_TRUE(claim.held());
   c.rejoin();
+}
+
+TEST_F(SharedPool, NB8CountsAllThatAWaitingRequestCarries) {
+  constexpr std::size_t padding = 200 * limits::kib;
+  RedoBuilder redo;
+  redo.put(p, Kind::plain, {});
+  const std::array<protocol::Request, 2> requests{
+      protocol::Fetch{.key = 1,
+                      .pages = {{page_of(p), ObjectSet(serial_of(p))}},
+                      .descent = {{.key = std::string(padding, 'k'), .keys = 1}}},
+      protocol::Commit{1, 1, redo.finish(), {{.dropped_files = std::vector<FileId>(padding)}}}};
+  stall_disk();
+  auto write = b.start_write(p, "1");
+  for (const protocol::Request& request : requests) {
+    RawClient hoarder(world, "hoarder");
+    hoarder.send(request, {.begun = {{.key = 1}}});
+    pass(5 * moment);
+    EXPECT_EQ(counter("open_transactions"), 1U);
+  }
+  resume_disk();
+  write.get();
 }
 
 TEST_F(SharedPool, BT3AbortsACommitThatCouldEnterTheLogAtOnceAndKeepsItsSession) {

@@ -300,6 +300,23 @@ TEST_F(RevisionRules, ALargeObjectThatWasChangedBackIsLeftOut) {
   }
 }
 
+TEST_F(RevisionRules, NB7SoIsASmallOneWhosePageHasBecomeCrowded) {
+  const std::string text(1500, 'a');
+  const auto neighbours = a.db.update([&](Transaction& txn) {
+    std::vector<ObjectId> ids(16);
+    for (ObjectId& id : ids) id = txn.create_near(p, {});
+    set(txn, p, text);
+    return ids;
+  });
+  const Revision revision = a.db.create_revision("A");
+  a.write({p}, "");
+  for (const ObjectId id : neighbours) a.write({id}, std::string(2000, 'n'));
+  a.write({p}, text);
+  EXPECT_EQ(changes_since(revision).size(), neighbours.size());
+  a.write({p}, text.substr(1) + 'b');
+  EXPECT_EQ(changes_since(revision).size(), neighbours.size() + 1);
+}
+
 TEST_F(RevisionRules, AnotherTreesKeyIsLeftOutThoughItsHashFits) {
   const std::string key = "TQPZLXC@";
   constexpr PageId of_names = 2;

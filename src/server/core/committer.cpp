@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/check.hpp"
+#include "base/codec.hpp"
 #include "base/probe.hpp"
 #include "core/add_check.hpp"
 #include "model/revision.hpp"
@@ -204,6 +205,7 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
                            commit.sequence};
   if (commit.check_outs) {
     if (commit.check_outs->change) transaction.pages.push_back(check_out_page);
+    transaction.pending.weight += encoded_size(*commit.check_outs);
     transaction.check_outs =
         std::make_unique<Transaction::CheckOuts>(std::move(*commit.check_outs));
   }

@@ -18,10 +18,24 @@ std::vector<PageId> chunks_of(Store& store, const Snapshot& state, const Stub& s
   return chunks;
 }
 
+// A small object is stored as a stub too, if its page is crowded.
+bool is_its_one_chunk(Store& store, Bytes small, const ObjectVersion& other,
+                      std::size_t& read_bytes) {
+  const auto stub = Stub::direct(other.object);
+  if (!stub || stub->size != small.size() || stub->pages.size() != 1) return false;
+  const Page page = store.read(stub->pages.front(), other.state, /*bulk=*/true);
+  read_bytes += page.size();
+  return page.whole() && holds_chunk(page) && std::ranges::equal(page[0].bytes, small);
+}
+
 }  // namespace
 
 bool have_same_chunks(Store& store, const ObjectVersion& one, const ObjectVersion& other,
                       std::size_t& read_bytes) {
+  if (one.object.kind == Kind::plain)
+    return is_its_one_chunk(store, one.object.bytes, other, read_bytes);
+  if (other.object.kind == Kind::plain)
+    return is_its_one_chunk(store, other.object.bytes, one, read_bytes);
   if (one.object.kind != Kind::stub || other.object.kind != Kind::stub) return false;
   const auto stub = Stub::read(one.object.bytes);
   const auto other_stub = Stub::read(other.object.bytes);

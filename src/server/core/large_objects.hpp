@@ -8,8 +8,8 @@ struct ObjectVersion {
   Object object;
 };
 
-// Whether both are large objects, and have the same bytes. Not if either is damaged. It may wait
-// for the disk, and adds to `read_bytes`.
+// Whether either is stored in chunks, and both have the same bytes. Not if either is damaged. It
+// may wait for the disk, and adds to `read_bytes`.
 [[nodiscard]] bool have_same_chunks(Store& store, const ObjectVersion& one,
                                     const ObjectVersion& other, std::size_t& read_bytes);
 

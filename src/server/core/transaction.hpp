@@ -64,8 +64,9 @@ struct Transaction : Locker {
     Time next;
   };
   HashMap<PageId, Asking> askings;
-  std::vector<tree::KeyPrint> absences;  // What it has traded headers for.
-  std::size_t parts_searched = 0;        // Of its own, for keys that others need absent.
+  // What it has traded headers for, and its place among each key's holders.
+  HashMap<tree::KeyPrint, std::size_t> absences;
+  std::size_t parts_searched = 0;  // Of its own, for keys that others need absent.
 
   Phase phase = Phase::running;
   Timeline timeline;

@@ -29,6 +29,7 @@ std::size_t weight_of(const Transaction::Step& step) {
   for (const protocol::PageRequest& request : fetch->pages) bytes += weight_of(request);
   for (const protocol::PageRequest& request : fetch->upkeep) bytes += weight_of(request);
   for (const protocol::Seek& seek : fetch->seeks) bytes += sizeof seek + seek.key.size();
+  if (fetch->descent) bytes += fetch->descent->key.size();
   return bytes;
 }
 

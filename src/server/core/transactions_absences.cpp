@@ -18,7 +18,7 @@ namespace {
 
 // Most updates commit sooner after a bind, and a trade would cost them a round trip.
 constexpr Duration time_to_commit = 2ms;
-constexpr std::size_t absence_weight = 96;
+constexpr std::size_t absence_weight = 112;
 
 }  // namespace
 
@@ -57,9 +57,9 @@ bool Transactions::trade(Transaction& transaction, const protocol::Trade& trade,
   if (!trade.absent.empty() && !lock_existence(transaction, trade.root, now)) return false;
   for (const tree::KeyPrint key : trade.absent) {
     auto& holders = absences_[key];
-    if (std::ranges::count(holders, &transaction) > 0) continue;
+    ++steps_taken;
+    if (!transaction.absences.try_emplace(key, holders.size()).second) continue;
     holders.push_back(&transaction);
-    transaction.absences.push_back(key);
     transaction.pending.weight += absence_weight;
   }
   // A lock on the whole file may stand in for the header's.
@@ -143,9 +143,12 @@ bool Transactions::guard_absences(Transaction& certifier, const PageRedo& redo, 
 
 void Transactions::forget_absences(const Transaction& transaction) {
   if (transaction.absences.empty()) return;
-  for (const tree::KeyPrint key : transaction.absences) {
+  for (const auto& [key, place] : transaction.absences) {
     const auto entry = absences_.find(key);
-    entry->second.erase(std::ranges::find(entry->second, &transaction));
+    ++steps_taken;
+    Transaction* const last = entry->second[place] = entry->second.back();
+    last->absences.at(key) = place;
+    entry->second.pop_back();
     if (entry->second.empty()) absences_.erase(entry);
   }
   shrink_if_sparse(absences_);
