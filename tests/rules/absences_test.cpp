@@ -40,6 +40,18 @@ class Absences : public TrafficStage {
 using K1 = Absences;
 using K2 = Absences;
 
+TEST_F(Absences, NB4AnUpdateWhoseOnlyBindsWereRefusedReadsOnWhenOverruled) {
+  b.db.update([&](Transaction& txn) { txn.bind(index, "taken", p); });
+  Transaction txn = a.db.begin();
+  get(txn, p);
+  const std::array<Binding<ObjectId>, 2> keys{{{"free", p}, {"taken", p}}};
+  EXPECT_THROW(txn.bind_many(index, keys), AlreadyExists);
+  b.write({p, q}, "1");
+  EXPECT_EQ(get(txn, q), "0");
+  txn.commit();
+  EXPECT_EQ(key_count(), 1);
+}
+
 TEST_F(K1, ALeafIsSplitWhileAnUpdateThatAddsToItIsOpen) {
   Transaction slow = a.db.begin();
   slow.bind(index, key(61), q);

@@ -44,6 +44,33 @@ TEST_F(ShortTimeout, AllowsARerunAfterALossThatEndsALongerAttempt) {
   EXPECT_EQ(truth(p), "1");
 }
 
+TEST_F(ShortTimeout, NB3IsNotUsedUpByTheInterruptionOfAnotherCall) {
+  hasty.update([&](Transaction& txn) {
+    add_one(txn);
+    if (runs > 1) return;
+    pass(1100ms);
+    server.stop(Crash::kill);
+    pass(moment);
+    station.interrupted = true;
+    EXPECT_THROW(std::ignore = hasty.status_json(), Unavailable);
+    station.interrupted = false;
+    a.start([this] {
+      pass(100ms);
+      start_server();
+    });
+  });
+  EXPECT_EQ(truth(p), "1");
+}
+
+TEST_F(ShortTimeout, NB6IsNotBlamedForAnInterruption) {
+  Transaction txn = hasty.begin();
+  station.interrupted = true;
+  EXPECT_THROW(get(txn, p), Unavailable);
+  station.interrupted = false;
+  EXPECT_THAT([&] { txn.commit(); },
+              testing::ThrowsMessage<Unavailable>(testing::HasSubstr("interrupted")));
+}
+
 TEST_F(ShortTimeout, LeavesTheDoubtToTheCallerIfTheServerStaysAway) {
   const auto lose_the_acknowledgement = [&](Transaction& txn) {
     add_one(txn);

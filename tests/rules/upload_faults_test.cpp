@@ -200,5 +200,21 @@ TEST_F(UploadFault, MG4EvenIfTheProgramNeverLearnsOfThatCommit) {
   }
 }
 
+TEST_F(UploadFault, NB5EvenIfTwoCommitsOverlap) {
+  Upload upload = a.db.upload();
+  upload.append(bytes_of("mesh"));
+  Transaction first = a.db.begin();
+  Transaction second = a.db.begin();
+  first.write(p, upload);
+  second.write(q, upload);
+  stall_disk();
+  auto one = a.start_commit(first);
+  auto other = a.start_commit(second);
+  resume_disk();
+  one.get();
+  EXPECT_THROW(other.get(), NotFound);
+  EXPECT_EQ(truth(q), "0");
+}
+
 }  // namespace
 }  // namespace strake::sim

@@ -44,6 +44,7 @@ void Attempt::roll_back(std::uint64_t savepoint) {
 void Attempt::restore(Mark mark) {
   tree::Draft& draft = open_->editor.draft();
   if (spoiled_ || (open_->work.mark() == mark.writes && draft.mark() == mark.draft)) return;
+  if (!mark.wrote) open_->work.withdraw_intention();
   try {
     open_->work.roll_back(mark.writes);
     draft.roll_back(mark.draft);
@@ -107,8 +108,9 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
   CommitNumber number = 0;
   try {
     const auto began = start.take();
-    for (const auto& upload : state.small_uploads) upload->check_unspent();
     small_uploads_ = std::move(state.small_uploads);
+    for (const auto& upload : small_uploads_) upload->check_unspent(id_);
+    state.objects.compare_restored();
     if (!state.dropped.empty()) state.work.check_out_terms().dropped_files = state.dropped;
     // One that was begun by hand may have been passed into another's function since.
     if (!managed_) state.work.participant().enclose(false);
@@ -117,13 +119,13 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
     if (!state.published.empty()) unlist_published(state);
     tasks = state.editor.tasks();
     number = state.work.commit(began);
-  } catch (const OutcomeUnknown& doubt) {
-    for (const auto& upload : small_uploads_) upload->note_doubt(doubt.id());
+  } catch (const OutcomeUnknown&) {
     may_have_committed_ = true;
     end();
     throw;
   } catch (...) {
     end();
+    tell_uploads(Outcome::aborted);
     throw;
   }
   may_have_committed_ = true;
@@ -134,7 +136,7 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
 }
 
 void Attempt::tell_uploads(Outcome outcome) noexcept {
-  for (const auto& upload : std::exchange(small_uploads_, {})) upload->note_outcome(outcome);
+  for (const auto& upload : std::exchange(small_uploads_, {})) upload->note_outcome(id_, outcome);
 }
 
 void Attempt::end() noexcept {

@@ -115,11 +115,13 @@ class Attempt {
     std::size_t published = 0;
     std::size_t small_uploads = 0;
     std::size_t dropped = 0;
+    bool wrote = false;
   };
 
-  [[nodiscard]] Mark mark() const {
+  [[nodiscard]] Mark mark() {
     return {open_->work.mark(),      open_->editor.draft().mark(), open_->erased.size(),
-            open_->published.size(), open_->small_uploads.size(),  open_->dropped.size()};
+            open_->published.size(), open_->small_uploads.size(),  open_->dropped.size(),
+            open_->work.is_writer()};
   }
   void restore(Mark mark);
   // Throws the transaction's failure, which is `error` unless it has another.

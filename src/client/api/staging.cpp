@@ -208,9 +208,22 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   open.published.push_back(record_.value());
 }
 
-void Staging::check_unspent() {
-  if (doubt_) note_outcome(client_->outcome(*doubt_).outcome);
+void Staging::check_unspent(const std::optional<TransactionId>& commit) {
+  std::unique_lock lock(mutex_);
+  while (commit_ && commit_ != commit) {
+    const TransactionId other = *commit_;
+    lock.unlock();
+    note_outcome(other, client_->outcome(other).outcome);
+    lock.lock();
+  }
   if (spent_) gone();
+  commit_ = commit;
+}
+
+void Staging::note_outcome(const std::optional<TransactionId>& commit, Outcome outcome) {
+  const std::scoped_lock lock(mutex_);
+  spent_ = spent_ || outcome == Outcome::committed;
+  if (commit_ == commit) commit_.reset();
 }
 
 void Staging::check_intact() const {

@@ -31,14 +31,10 @@ class Staging : public std::enable_shared_from_this<Staging> {
   [[nodiscard]] std::uint64_t size() const { return staged_ + tail_.size(); }
   // Makes the bytes those of `id`, where `old` is stored now.
   void publish(Attempt::Open& open, ObjectId id, const std::optional<Object>& old);
-  // One that has no record to erase must be told of its commit.
-  void note_doubt(const TransactionId& commit) { doubt_ = commit; }
-  void note_outcome(Outcome outcome) {
-    spent_ = spent_ || outcome == Outcome::committed;
-    doubt_.reset();
-  }
-  // Throws NotFound. It first settles a commit that was not answered.
-  void check_unspent();
+  // One that has no record to erase must be told of its commit, and of how that ended. The first
+  // settles any other that is in doubt or under way, and throws NotFound if that has committed.
+  void check_unspent(const std::optional<TransactionId>& commit = std::nullopt);
+  void note_outcome(const std::optional<TransactionId>& commit, Outcome outcome);
 
  private:
   void flush();
@@ -60,9 +56,10 @@ class Staging : public std::enable_shared_from_this<Staging> {
   std::optional<protocol::Key> carrier_;  // The last transaction to publish it.
   std::uint64_t staged_ = 0;
   std::vector<std::byte> tail_;
-  std::optional<TransactionId> doubt_;
-  bool offered_ = false;
+  std::mutex mutex_;  // For these two, since its transactions may commit on any threads.
+  std::optional<TransactionId> commit_;
   bool spent_ = false;
+  bool offered_ = false;
   bool broken_ = false;
 };
 

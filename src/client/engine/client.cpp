@@ -160,7 +160,7 @@ bool Client::timed_out() {
 
 bool Client::in_touch() {
   const Lock lock(mutex_);
-  return connected() && !timed_out_;
+  return connected() && !gave_up_;
 }
 
 std::uint64_t Client::failovers() {

@@ -93,7 +93,7 @@ class Client final : private Link::Listener {
   [[nodiscard]] std::uint64_t random();
   // Waits a random time that grows with `retries`.
   void back_off(unsigned retries);
-  // Whether a wait has been given up, and nothing has come from the server since.
+  // Whether a wait has run out of time, and nothing has come from the server since.
   [[nodiscard]] bool timed_out();
   // Whether there is a session, and no wait has been given up since it last heard from the server.
   [[nodiscard]] bool in_touch();
@@ -170,6 +170,10 @@ class Client final : private Link::Listener {
   [[nodiscard]] Time deadline() { return later(now(), settings_.timeout); }
   // Unlocks for a while. It has the lock again, even if it throws.
   void wait(Lock& lock, Time deadline) STRAKE_REQUIRES(client_mutex);
+  void note_giving_up(Time deadline) STRAKE_REQUIRES(client_mutex) {
+    gave_up_ = true;
+    timed_out_ |= now() >= deadline;
+  }
   void back_off(Lock& lock, unsigned retries) STRAKE_REQUIRES(client_mutex);
   Current& await_session(Lock& lock, Time deadline) STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] TransactionId next_id() STRAKE_REQUIRES(client_mutex);
@@ -254,6 +258,7 @@ class Client final : private Link::Listener {
   protocol::Failure trouble_ STRAKE_GUARDED_BY(client_mutex);  // Why there is no session.
   bool closing_ STRAKE_GUARDED_BY(client_mutex) = false;
   bool broken_ STRAKE_GUARDED_BY(client_mutex) = false;
+  bool gave_up_ STRAKE_GUARDED_BY(client_mutex) = false;  // Also at an interruption.
   bool timed_out_ STRAKE_GUARDED_BY(client_mutex) = false;
   Time next_tick_ STRAKE_GUARDED_BY(client_mutex) = Time::min();
   ForkGuard fork_guard_{mutex_, [this]() STRAKE_REQUIRES(client_mutex) { disown(); }};

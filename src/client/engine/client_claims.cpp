@@ -112,7 +112,7 @@ void Client::release(protocol::Key claim, ClaimedObjects::Parting parting) noexc
                   has_claim(claim) ? std::optional(counters_.sessions) : std::nullopt);
   if (has_lost_claims_) look_for_lost_claims();
   // Wait, so that whoever is told of the release next finds the objects free.
-  if (give_up(claim) && !timed_out_ && ping(lock) != Echo::missing) claimed_.note_never_lost(claim);
+  if (give_up(claim) && !gave_up_ && ping(lock) != Echo::missing) claimed_.note_never_lost(claim);
 }
 
 bool Client::give_up(protocol::Key claim) noexcept {

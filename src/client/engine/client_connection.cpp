@@ -33,7 +33,7 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
     ++counters_.messages_received;
     counters_.bytes_received += frame.size();
     take(attempt, std::move(decoded));
-    if (is_session(attempt) || !search_.has_alternatives()) timed_out_ = false;
+    if (is_session(attempt) || !search_.has_alternatives()) gave_up_ = timed_out_ = false;
     mind_bells();
   } catch (const std::exception& error) {
     if (!lock) lock.lock();

@@ -26,7 +26,7 @@ Client::Current& Client::await_session(Lock& lock, Time deadline) {
   for (drop_if_broken(); !connected(); wait(lock, deadline)) {
     raise_if_barred();
     if (over(deadline)) {
-      timed_out_ = true;
+      note_giving_up(deadline);
       if (trouble_.cause == Cause::limit_exceeded) throw Unavailable(trouble_.message);
       throw Unavailable(
           fmt::format("cannot reach the server: {}; check that it is running at the URL's address",
@@ -94,7 +94,7 @@ bool Client::await(Lock& lock, const Call& call, Time& deadline, Time latest) {
     if (now() >= latest) return false;
   }
   if (!Unattended::here()) counters_.round_trips = std::max(counters_.round_trips, call.round);
-  timed_out_ |= !call.done();
+  if (!call.done()) note_giving_up(deadline);
   return call.reply.has_value();
 }
 

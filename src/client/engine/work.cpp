@@ -195,7 +195,7 @@ void Work::write(PageId page, WriteSet::Write write) {
   if (!write.adds && !client_.sizes_for_adding_.empty()) client_.sizes_for_adding_.erase(id);
   const std::optional<Object> committed = reader_.locked(id);
   const bool first = writes_.set(page, std::move(write), committed);
-  participant_.footprint().wrote = true;
+  participant_.footprint().wrote = has_written_ = true;
   if (!first || !committed) return;
   rewritten_.push_back(id);
   participant_.footprint().undisclosed_writes.push_back(id);

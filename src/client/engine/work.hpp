@@ -47,6 +47,10 @@ class Work {
       note_read_after_loss(id, stored);
     }
   }
+  // Call with all the bytes of a large object, as ClaimedObjects::note_contents() says.
+  void note_contents(ObjectId id, const Object& stub, Bytes contents);
+  // The claimed large objects that it writes, and whose contents are known from before a restore.
+  [[nodiscard]] std::vector<ObjectId> contents_to_compare();
   // For hints: in an update it takes no lock, and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
   // Likewise, but none that is older than anything that the update has read.
@@ -133,6 +137,12 @@ class Work {
   void lift_limit() { writes_.lift_limit(); }
   // For a write that is put off: it counts as a writer from now on. Throws as a write would.
   void intend_to_write();
+  // Call once all that was put off has been undone.
+  void withdraw_intention() {
+    const Lock lock = participant_.lock();
+    participant_.footprint().wrote = has_written_;
+  }
+  [[nodiscard]] bool is_writer() { return participant_.footprint().wrote; }
   void use_what_is_set_aside() { writes_.use_what_is_set_aside(); }
   // About how large the page is with this transaction's changes. Locks nothing.
   [[nodiscard]] std::size_t page_size(PageId page);
@@ -264,6 +274,7 @@ class Work {
   Reservation reservation_;
   bool to_reserve_ = false;
   bool ran_to_end_ = false;
+  bool has_written_ = false;  // Even if that has been undone.
   std::optional<Time> reserved_at_;
   std::vector<ObjectId> rewritten_;  // The committed objects that it has changed, in order.
   WriteSet writes_;
