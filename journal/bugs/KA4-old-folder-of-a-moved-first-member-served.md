@@ -14,5 +14,6 @@ ten minutes. It served old data to the cluster's clients, and their commits were
 
 **Cost.** A first member that is restarted before another has joined always needs `vouch`.
 
-**Still open.** `init` and `force` grant the first start, or the manual's set-up would need `vouch` too. So a folder that is moved before
-it was ever started has the same hole for ten minutes, until it hears the others.
+**Before the first start.** `init` and `force` still grant that, so a folder that was moved earlier had the same hole. The folder now notes that its grant is
+outstanding. Where the grant is not found, `vouch` is refused until it has lapsed: after ten minutes of running, or twenty since `init` by the clocks.
+`Cluster.vouching.a_folder_that_was_moved*` shows it. A reboot between `init` and the first start now costs up to ten minutes. Removing the grant instead would have added a step to every set-up.

@@ -1,4 +1,4 @@
-# Stale members accept a revoked administrator (open)
+# Stale members accept a revoked administrator
 
 **Found by** a review of the cluster, by a model.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The two hold exactly what they would hold had the third been lost before the revocation. Whatever lets an administrator's URL bring that cluster back also works for the revoked one.
 
-**Considered, and not built.** If only a serving member gave out keys, the same URL could `vouch` first and then ask. That would also end `replace` after a power cut that emptied one member. The only whole fix is for both commands to need a member's folder while nobody serves, which changes how operators recover.
+**Fix.** Only a member that has caught up since its start, and has not heard that it was dropped, gives out the keys.
 
-**Test.** `Known.KC5_*`, an expected failure.
+**Test.** `Cluster.keys.members_that_have_not_caught_up_give_them_to_nobody`.
+
+**Cost.** After a power cut that empties one member, `vouch` must come before `replace`. `Cluster.old_folders.three_go_on*` now meets that refusal first.
+
+**Left.** The same URL can still `vouch`, which undoes the revocation like any other change that both members lack. That is [KA8](KA8-vouch-against-the-evidence.md), and an archive prevents it.

@@ -12,4 +12,8 @@
 
 **Cost.** The joiner's etcd starts after its copy, and not beside it.
 
-**Left.** A joiner that is lost for good once its copy has opened still counts as met. The first member then needs `force` after a restart, as either of two members does.
+**The rest.** A joiner that was lost between its copy and being in sync still counted as met. A primary now records that only just before the swap that adds it
+(`FirstCopy.LD8*`). From then on the swap may have been written, so the joiner must count. The model was not changed for this.
+
+A joiner that had been *replaced* before its copy came with a doubt, and so counted at once (NA13, found by an independent test of the core and the cluster, by a model). It gets none while the first member has met nobody
+(`Cluster.growth.a_joiner_that_is_replaced*`).

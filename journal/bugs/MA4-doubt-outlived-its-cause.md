@@ -12,4 +12,8 @@
 
 **Cost.** None.
 
-**Left.** Two members whose logs have both rotted still need `force` after a power cut. Mending them from the third cannot show where each log had ended, so their doubts must stand.
+**Two rotted logs** needed `force` too, and so did two that could not be read for a moment (NA4, found by an independent test of the core and the cluster, by a model). A member gave up its log's end before it
+tried to mend it. It now tries that first, for as long as some member may yet come with a log, and reads once more before it gives up.
+
+It had seemed that mending cannot show where a log ended. But a commit that fewer than three held is covered by the mark in `state`. So a log that is mended up to
+its mark is as good as any that opens. `RottedLog.MA4*` and `NA4*` show it. A survivor with a damaged log now stays closed while it is alone.

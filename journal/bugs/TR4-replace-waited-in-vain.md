@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Left.** At a new address it still needs a primary, and waits for one.
+**At a new address** it needs a primary. If only an operator can bring one, it now fails within seconds and names the step
+(`Cluster.growth.replace_at_a_new_address*`). It does not vouch by itself, since that is the operator's word. The first test has its timeout of 10 s back.
