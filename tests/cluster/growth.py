@@ -2,6 +2,7 @@
 
 import os
 import signal
+from pathlib import Path
 
 from machines import Cluster
 
@@ -138,3 +139,19 @@ def test_the_third_joins_after_the_seconds_etcd_has_died():
     third.start()
     cluster.await_whole()
     assert cluster.get("part") == "saved"
+
+
+def test_a_joiner_that_died_before_it_had_a_vote_keeps_no_other_out():
+    cluster = Cluster()
+    first, lost, third = cluster.machines
+    cluster.begin()
+    Path("etcd").write_text('#!/bin/sh\n[ "$1" = --version ] || exec /bin/sleep 1000\n')
+    Path("etcd").chmod(0o755)
+    lost.launcher = ["env", f"PATH={Path.cwd()}"]
+    lost.enter("join", url=cluster.url)
+    lost.start()
+    assert within(HANG_TIME, lambda: "isLearner" in str(first.ask_etcd("cluster/member/list", {})))
+    lost.kill()
+    third.enter("join", url=cluster.url)
+    third.start()
+    cluster.await_status(lambda status: third.name in status["in_sync"])

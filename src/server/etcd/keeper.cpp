@@ -99,9 +99,20 @@ class Keeper::Run {
       if (std::ranges::count(members, keeper_.self_) == 0) {
         throw Unavailable("the register does not list this member");
       }
+      remove_abandoned_learner(others);
       return enrol(others, keeper_.self_, members, stop_);
     } catch (const Unavailable& error) {
       throw Unavailable(fmt::format("the others give it no seat ({})", error.what()));
+    }
+  }
+
+  // etcd takes one learner at a time. One whose member ran would have begun again by now.
+  void remove_abandoned_learner(Gateway& others) {
+    for (const Seat& seat : list_seats(others, stop_)) {
+      if (!seat.learner) continue;
+      const Time now = LeaseClock::now();
+      if (std::exchange(learner_, seat.id) != seat.id) learner_seen_ = now;
+      if (now > learner_seen_ + time_to_be_promoted) remove_seat(others, seat, stop_);
     }
   }
 
@@ -179,6 +190,8 @@ class Keeper::Run {
   std::vector<cluster::Address> first_seats_;
   cluster::Voter voter_;
   std::optional<cluster::Voter> told_;
+  std::string learner_;  // The id of the last that it found in its way, and when it first did.
+  Time learner_seen_;
   Gateway own_{secret_, {etcd_listening_for(port_of(keeper_.self_, Port::etcd_clients))}};
 };
 

@@ -23,6 +23,10 @@ std::vector<Seat> list_seats(Gateway& gateway, const std::stop_token& stop) {
   return seats_in(gateway.call({"/v3/cluster/member/list"}, seat_patience, stop));
 }
 
+void remove_seat(Gateway& gateway, const Seat& seat, const std::stop_token& stop) {
+  gateway.call({"/v3/cluster/member/remove", {{"ID", seat.id}}}, seat_patience, stop);
+}
+
 std::vector<Seat> enrol(Gateway& others, const cluster::Address& self,
                         const std::vector<cluster::Address>& members, const std::stop_token& stop) {
   for (const Seat& seat : list_seats(others, stop)) {
@@ -30,7 +34,7 @@ std::vector<Seat> enrol(Gateway& others, const cluster::Address& self,
     const bool replaced = std::ranges::count(members, seat.url, peer_url) == 0 &&
                           number_of(seat.name) < highest_number(members);
     if (seat.url != peer_url(self) && !replaced) continue;
-    others.call({"/v3/cluster/member/remove", {{"ID", seat.id}}}, seat_patience, stop);
+    remove_seat(others, seat, stop);
   }
   const Json learner{{"peerURLs", Json::array({peer_url(self)})}, {"isLearner", true}};
   return seats_in(others.call({"/v3/cluster/member/add", learner}, seat_patience, stop));

@@ -13,6 +13,7 @@ struct Seat {
 };
 
 [[nodiscard]] std::vector<Seat> list_seats(Gateway& gateway, const std::stop_token& stop);
+void remove_seat(Gateway& gateway, const Seat& seat, const std::stop_token& stop);
 
 // Removes the seats of `self`, whose voter is dead, and of those that are not among `members`. Then
 // it adds one for `self` as a learner, whose absence cannot stop the others. Gives all the seats.
