@@ -13,7 +13,7 @@ class Stalls {
   // A member that was last heard at `from` has been heard again.
   void on_silence(Time from, Time now) {
     if (from > now - shortest || from < now - longest || from < ends_.back()) return;
-    std::shift_left(ends_.begin(), ends_.end(), 1);
+    std::ranges::rotate(ends_, ends_.begin() + 1);
     ends_.back() = now;
   }
   // How much longer than usual a silence must last to count.
