@@ -18,7 +18,7 @@ Some of those tests stand in for something that is too rare or too old to wait f
 - **KD12 repeats.** With one standby stopped and the other on a disk of 200 MB, commits of 9 MB hung in about two runs of three. Seven smaller sizes did not, nor did any with three members running.
 - **KE3** needs the cut link to be between the primary and a standby that leads etcd. That stopped saves for 2.2 to 3.1 s. Other single links cost up to 0.2 s, and a deaf primary 1.2 s.
 
-## Those with no test
+## Those that did not repeat at first
 
 All of this ran on 0.3.0, on four cores of a shared machine.
 
@@ -33,11 +33,14 @@ All of this ran on 0.3.0, on four cores of a shared machine.
 | KE11 | 100 calls of `strake_connect` to a frozen server were cancelled, in a release build. The slowest returned in 0.05 s |
 | LE4 | Queues of 0 to 2,000 keys of 200 to 1,024 bytes, in batches of 1 to 5,000, rising and falling, with one or four consumers. Finding the head never took over 7 pages, and did not grow |
 
-## Strict forms of tests that had been [loosened](52-shaking-the-tests.md)
+## A second try, by other routes
 
-| Test | Strict form |
+| | Result |
 |---|---|
-| `memory.large_commits` | `Known.U4*.large_commits_that_arrive_slowly` makes the same six commits lose their turns, and took 274 MiB under a bound of 128 |
-| `paused_pages` | `Known.BD3*` already pauses the disk after a quiet spell, without waiting for room |
-| `archive_beside_the_log` | The earlier `power_cuts_under_load` passed 3 of 3 unshaken. Shaken, it asks that a commit wait for the archive beyond 0.8 s, which the manual rules out. So it is no expected failure |
-| `Warmth.AStandbyReads*` | Not run with 3,000 bytes. Nothing promises that a standby with less room caches a given page |
+| KE4 | It repeats if the update has already asked the server for something, and then reads the key from a tracked leaf |
+| LE4 | It repeats if each consumer exits before its background merges have run. Finding the head then took 1,705 pages after 40 batches |
+| KE11 | 100 more calls were cancelled, half by closing their database. The slowest took 0.049 s, as the library looks every 0.05 s. The promise holds in a release build, so this is no longer listed |
+| KB8 | A backup beside three writers outlasted 30 switchovers. It was stopped during each |
+| KD15 | conda-forge still offered only etcd 3.4 |
+
+[Entry 96](96-weakened-tests-and-promises.md) has the tests that had been loosened.

@@ -22,6 +22,8 @@ Two families have had three rounds of bugs, and need a simpler design before ano
 
 ## Tests whose successors were judged less strict
 
+[Entry 96](96-weakened-tests-and-promises.md) says what became of them.
+
 | Test | What is weaker |
 |---|---|
 | `Cluster.full_standby`, from TR3's expected failure | It waits 60 s, not 20, and does not require "its disk is full" |
@@ -34,6 +36,8 @@ Two families have had three rounds of bugs, and need a simpler design before ano
 | `test_signals.py` | It asserts what MD5 calls wrong |
 
 ## Seen, but neither tested nor fixed
+
+Each has since been fixed, or given an expected failure.
 
 - A client that reaches no member of its cluster still follows a trial restore.
 - `lost --give-up` destroys what is unreadable at that moment (KA19). MC10 remains if the colliding key is unbound again.

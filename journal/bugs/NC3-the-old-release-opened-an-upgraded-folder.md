@@ -13,3 +13,6 @@ It also restored an archive that was flagged as behind, with exit 0.
 They check the number, as they cannot run 0.3.0. That release itself refused the folder, a new backup and the archive with exit 12, after a killed server of its own had been upgraded.
 
 **Cost.** The only way back is a backup that 0.3.0 took.
+
+**Left.** A member of 0.3.0 does not exit at a later format, but records a doubt. If all three are started so, this version then needs `force`.
+Ignoring that doubt is unsafe, since 0.3.0 writes it over any real one. Making `member` unreadable to 0.3.0 is worse: it would advise emptying the folder.

@@ -1,0 +1,28 @@
+"""`force` brings the last member back, though the archive's server was lost with the others."""
+
+import ctypes
+import os
+import subprocess
+from pathlib import Path
+
+from machines import Cluster
+
+from harness import cli, skip_without, succeed
+
+
+def test_even_with_anyway(trigger=True):
+    skip_without("PRIVATE_MOUNTS" in os.environ and Path("/dev/fuse").exists(), "FUSE")
+    cluster = Cluster().form("--archive", Path("archive").resolve())
+    cluster.put("part", "saved")
+    for machine in cluster.machines:
+        machine.kill()
+    last = cluster.machines[1]
+    if trigger:  # Nobody answers, as on a hard NFS mount.
+        options = f"fd={os.open('/dev/fuse', os.O_RDWR)},rootmode=40000,user_id=0,group_id=0"
+        failed = ctypes.CDLL(None).mount(b"hung", b"archive", b"fuse", 0, options.encode())
+        skip_without(not failed, "FUSE")
+    try:
+        succeed(cli("cluster", "force", last.folder, "--anyway", timeout=30))
+    except subprocess.TimeoutExpired:
+        state = "still" if (last.folder / "member").exists() else "no longer"
+        raise AssertionError(f"it hung, and the folder is {state} a member's") from None
