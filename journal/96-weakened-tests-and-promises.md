@@ -12,6 +12,10 @@ Unless a row says otherwise, its checker was a model that wrote neither the test
 | `backup_reconnects` (KF9) | The reset is met with the command's own timeout again, not 60 s |
 | Seeds 800 to 899 | They have their workload again. Dropping files that are being checked out begins at 900, in a new batch |
 | `Streaming.G3AScanHasNoCliff*` | The old form failed under 2 of 20 other seeds on 0.3.0, by one round trip, so it had passed by luck. Its timing and bounds are back, with trips counted in the best of four scans. The form with replies in order follows, with one scan |
+| TR3's and TR4's successors (KF13) | Their fixer brought back the limits of 20 s and 10 s, and "its disk is full". `replace` is given once. Read, and not run |
+| The manual's example of a cluster (KF1) | It no longer waits for `can_lose_one` before the kill. Read, and not run |
+| `Takeover.*` | It looks for "not the newest" again, and has a restore with no commits. Only that much was read |
+| `test_signals.py` | It now asks for the `OutcomeUnknown` that MD5 did. Read, and not run |
 | The sealed archive file (KF2) | `ArchiveFailures.KF2*` is new. It fails with the bug's own message if the end is not forced before a seal |
 | KF2's insert, resent commit and crash while connecting | Their fixers added `K2AtFullSize.*`, `StoreFollowing.KF2*` and `Machine.tick_at_start`, and saw each fail. The checker did not repeat that |
 

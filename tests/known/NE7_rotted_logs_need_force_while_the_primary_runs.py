@@ -1,4 +1,4 @@
-"""A primary that has kept running mends the logs of standbys that restart, as one that restarted does."""
+"""A primary that has kept running mends the logs of standbys that restart."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""A machine that reboots between `force` and its start goes on after the `vouch` that it asks for."""
+"""A machine that reboots between `force` and its start goes on after `vouch`."""
 
 from pathlib import Path
 
