@@ -30,14 +30,6 @@ class Round {
   explicit Round(client::Client& client)
       : view_(client), update_(client, {.label = "index upkeep", .yields = true}) {}
 
-  // When upkeep is behind, many come to the same leaf, and each would read and sort it only to lose
-  // to the first. So they take turns, by a lock that nothing else needs, before their views begin.
-  void await_turn(const RebalanceTask& task) {
-    if (task.crowded == 0) return;
-    // A root's page has no buckets, so those serials are free.
-    std::ignore = update_.find_for_update(object_id(task.root, first_bucket_serial + task.crowded));
-  }
-
   // Many leaves that have just been split off take two round trips in all, rather than each.
   void prepare(std::span<const RebalanceTask> tasks) {
     if (std::ranges::count_if(tasks, &RebalanceTask::is_new) < many_tasks) return;
@@ -173,12 +165,21 @@ bool has_room(client::Client& client, const RebalanceTask& task, std::size_t byt
   });
 }
 
+// When upkeep is behind, many come to the same leaf, and each would read and sort it only to lose
+// to the first. So they take turns, by a lock that nothing else needs. Says whether the turn came.
+bool await_turn(Work& turn, const RebalanceTask& task) try {
+  // A root's page has no buckets, so those serials are free.
+  std::ignore = turn.find_for_update(object_id(task.root, first_bucket_serial + task.crowded));
+  return true;
+} catch (const Conflict&) {
+  return false;
+}
+
 // Returns the tasks that follow from these, or nothing if someone is using one of their leaves.
 std::optional<std::vector<RebalanceTask>> perform(client::Client& client,
                                                   std::span<const RebalanceTask> tasks) {
   try {
     Round round(client);
-    round.await_turn(tasks.front());
     round.prepare(tasks);
     for (const RebalanceTask& task : tasks) round.perform(task);
     return round.commit();
@@ -194,13 +195,18 @@ std::vector<RebalanceTask> rebalance(client::Client& client,
   const client::WaitRecord::Hidden hidden;
   try {
     std::vector<RebalanceTask> lost;
+    // A split takes several commits, and only the last makes the leaf's page smaller.
+    std::optional<Work> turn;
+    const auto crowded = std::ranges::find_if(tasks, &RebalanceTask::crowded);
+    if (crowded != tasks.end() &&
+        !await_turn(turn.emplace(client, client::Lineage{.label = "index upkeep", .yields = true}),
+                    *crowded)) {
+      lost = std::exchange(tasks, {});
+    }
     while (!tasks.empty()) {
       const std::size_t kept = tasks.size() - std::min(tasks.size(), tasks_per_commit);
       const std::span round = std::span(tasks).subspan(kept);
       auto next = perform(client, round);
-      if (next) {
-        for (RebalanceTask& task : *next) task.crowded = round.front().crowded;
-      }
       if (!next) std::ranges::move(round, std::back_inserter(lost));
       tasks.resize(kept);
       if (next) std::ranges::move(*next, std::back_inserter(tasks));
