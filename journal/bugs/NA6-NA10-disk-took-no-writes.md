@@ -6,8 +6,8 @@
 
 **Cause.** A member probed only by reading its pages. A hung write counted only in the log, or with the backlog at its limit.
 
-**Fix.** Each second a member writes and forces a file without a name in each of its three folders. Four missed turns are a frozen disk, and five errors in a row a failed one.
+**Fix.** Each second a member writes and forces a file without a name in each of its three folders. Twelve missed turns are a frozen disk, and five errors in a row a failed one.
 
 **Test.** `Cluster.matrix.a_disk_for_*`.
 
-**Cost.** Three small forces a second. A primary hands over if its pages pause for 4 s.
+**Cost.** Three small forces a second. A primary hands over if its pages pause for 12 s.

@@ -73,3 +73,16 @@ def test_no_member_speaks_for_a_dissolved_cluster():
     listed = cli("user", "list", "yard")
     assert listed.returncode == 15, listed.stdout
     assert "was dissolved" in listed.stderr
+
+
+def test_the_others_join_whichever_server_was_forced():
+    single_server()
+    with started() as done:
+        succeed(done)
+    succeed(cli("cluster", "force", "yard/server-2", "--anyway"))
+    for emptied in ("yard/server-1", "yard/server-3"):
+        shutil.rmtree(emptied)
+    with started() as done:
+        succeed(done)
+        url = succeed(cli("url", "yard"))
+        assert succeed(cli("get", "part", "--url", url, "--timeout", HANG_TIME)) == "steel"

@@ -313,7 +313,10 @@ void Member::State::rule(Time now) {
   }
   if (log().opened() && !parts.alone()) parts.membership.stage = Stage::formed;
   gate.advance(log().opened() && log().halted().empty(), leadership->lease_end(), now);
-  if (const Trouble sick = report(now).trouble; !successor && sick != Trouble::none) {
+  // With two in sync, a successor would have to wait until this store had opened on that disk.
+  const bool is_needed = disk_trouble != Trouble::none && watch.trouble(now) == Trouble::none &&
+                         parts.configuration().in_sync.size() < full_cluster;
+  if (const Trouble sick = report(now).trouble; !successor && sick != Trouble::none && !is_needed) {
     if (const auto best = best_successor(now)) {
       left_for = sick;
       step_down(*best, std::string(describe(sick)), now);

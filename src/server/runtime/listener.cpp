@@ -246,6 +246,8 @@ void Listener::attend_to_held() {
 void Listener::admit(IncomingClient& incoming_client, Bytes first_frame,
                      const Routing::State& route) {
   protocol::Hello hello = decode_hello(first_frame);
+  incoming_client.seat =
+      routing_.strays().on_admitted(first_frame, std::move(incoming_client.seat));
   const std::string account = hello.account;
   const std::string secret = std::exchange(hello.secret, {});
   const auto finding =

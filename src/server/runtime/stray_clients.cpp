@@ -2,14 +2,15 @@
 
 #include <utility>
 
-#include <strake/text.hpp>
+#include "base/codec.hpp"
+#include "protocol/handshake.hpp"
 
 namespace strake::server {
 namespace {
 
 using namespace std::chrono_literals;
 
-// So few that one gives nothing away. Clients that share one can only hide each other's trouble.
+// Clients that share one can only hide each other's trouble.
 constexpr std::uint32_t hello_hashes = 4096;
 constexpr Duration sample_counts_for = 1s;
 constexpr Duration time_to_arrive = 2s;
@@ -21,10 +22,12 @@ constexpr Duration desertion_counts_for = 30s;
 }  // namespace
 
 SentOn SentOn::with(Bytes hello) {
-  return {static_cast<std::uint32_t>(std::hash<std::string_view>()(text_of(hello)) % hello_hashes)};
+  const auto said = decode<protocol::Hello>(hello);
+  return {static_cast<std::uint32_t>(std::hash<std::string>()(said.account + said.label) %
+                                     hello_hashes)};
 }
 
-StrayClients::StrayClients() : arrivals_(hello_hashes, Time::min()) {}
+StrayClients::StrayClients() : arrivals_(hello_hashes, Time::min()), connected_(hello_hashes) {}
 
 void StrayClients::on_hello(const Buffer& hello, bool sent_on, Time now) {
   const MutexLock lock(mutex_);
@@ -33,6 +36,16 @@ void StrayClients::on_hello(const Buffer& hello, bool sent_on, Time now) {
   if (!sent_on) return;
   sample_ = hello;
   sampled_ = now;
+}
+
+std::shared_ptr<const void> StrayClients::on_admitted(Bytes hello,
+                                                      std::shared_ptr<const void> seat) {
+  const MutexLock lock(mutex_);
+  std::weak_ptr<void>& known = connected_[SentOn::with(hello).hash];
+  std::shared_ptr<void> sign = known.lock();
+  if (!sign) known = sign = std::make_shared<bool>();
+  return std::make_shared<std::pair<decltype(seat), decltype(sign)>>(std::move(seat),
+                                                                     std::move(sign));
 }
 
 std::optional<Buffer> StrayClients::take_sample(Time now) {
@@ -55,7 +68,9 @@ void StrayClients::judge(bool serving, bool has_clients, Time now) {
   for (; !expected_.empty() && now >= expected_.front().since + time_to_arrive;
        expected_.pop_front()) {
     const auto [client, since] = expected_.front();
-    if (arrivals_[client.hash % hello_hashes] >= since - time_to_arrive) continue;
+    const std::uint32_t hash = client.hash % hello_hashes;
+    // One whose session is silent for a moment looks for another primary, but keeps that session.
+    if (arrivals_[hash] >= since - time_to_arrive || !connected_[hash].expired()) continue;
     if (std::exchange(last_missed_, since) < since - longest_gap_in_spell) first_missed_ = since;
     if (since < first_missed_ + shortest_spell) continue;
     found_until_ = now + longest_gap_in_spell;

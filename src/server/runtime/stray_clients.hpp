@@ -1,5 +1,6 @@
 #pragma once
 #include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -11,7 +12,8 @@ namespace strake::server {
 
 // From a standby: it has just sent a client on to the primary.
 struct SentOn {
-  // A client says the same Hello to every member, though it may call each from another address.
+  // A client gives every member the same account and label, though it may call each from another
+  // address. Throws Malformed.
   [[nodiscard]] static SentOn with(Bytes hello);
   std::uint32_t hash = 0;
 };
@@ -23,6 +25,9 @@ class StrayClients {
   StrayClients();
 
   void on_hello(const Buffer& hello, bool sent_on, Time now);
+  // That client is no stray for as long as the result lives. It keeps `seat` as long.
+  [[nodiscard]] std::shared_ptr<const void> on_admitted(Bytes hello,
+                                                        std::shared_ptr<const void> seat);
   // The Hello of a client that this member has just sent on, if any. It may be a stranger's.
   [[nodiscard]] std::optional<Buffer> take_sample(Time now);
 
@@ -42,6 +47,7 @@ class StrayClients {
 
   mutable Mutex mutex_;
   std::vector<Time> arrivals_ STRAKE_GUARDED_BY(mutex_);  // The last, for each hash.
+  std::vector<std::weak_ptr<void>> connected_ STRAKE_GUARDED_BY(mutex_);
   std::optional<Buffer> sample_ STRAKE_GUARDED_BY(mutex_);
   Time sampled_ STRAKE_GUARDED_BY(mutex_);
   std::deque<Expected> expected_ STRAKE_GUARDED_BY(mutex_);

@@ -136,7 +136,7 @@ class Starter {
     Time give_up_at = LeaseClock::now() + start_patience;
     for (bool has_served = false;; std::this_thread::sleep_for(20ms)) {
       try {
-        for (const Server& server : servers_) keep(server);
+        keep_all();
         const auto overviews = contact().survey();
         const cluster::Status& status = overviews.front().status;
         const auto primary = server::serving_primary(status);
@@ -172,6 +172,15 @@ class Starter {
       return furnish(server.folder, invitation, self, /*emptied=*/true);
     }
     join_cluster(contact(start_patience), server.folder, server.address(port_), {});
+  }
+
+  // Those that have data come first, since the rest may have to join them.
+  void keep_all() {
+    for (const bool has_data : {true, false}) {
+      for (const Server& server : servers_) {
+        if (holds_database(server.folder) == has_data) keep(server);
+      }
+    }
   }
 
   // A process that has just been killed may seem to run, so each is looked at again and again.

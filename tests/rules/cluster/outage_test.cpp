@@ -16,6 +16,18 @@ class DeadDisk : public ClusterStage {
   }
 };
 
+TEST_F(DeadDisk, ThatHoldsUpNoCommitIsLeftOnlyWithThreeInSync) {
+  drop(c);
+  a.call(
+      [](cluster::Member& member, Time now) { member.on_disk_trouble(Trouble::disk_frozen, now); });
+  const std::uint64_t before = term();
+  pass(3s);
+  write(p, "1");
+  EXPECT_EQ(term(), before);
+  c.start();
+  EXPECT_TRUE(soon([&] { return serves(b) || serves(c); }));
+}
+
 TEST_F(DeadDisk, APrimaryHandsOver) {
   fail_reads_of_pages(a);
   EXPECT_TRUE(soon([&] { return serves(b); }));

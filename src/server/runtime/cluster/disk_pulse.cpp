@@ -11,7 +11,8 @@ namespace strake::server {
 namespace {
 
 constexpr Duration pulse_interval = std::chrono::seconds(1);
-constexpr int most_missed_pulses = 4;
+constexpr int most_missed_pulses = 12;  // A store rides out a pause of its pages for 10 s.
+constexpr int most_failed_pulses = 4;
 
 // To be full is no failure. If it cannot make a file without a name, the folder is forced instead.
 bool takes_writes(const Directory& database, const char* folder) {
@@ -39,7 +40,7 @@ cluster::Trouble DiskPulse::take(Time now) {
     }
   }
   if (turns_waited_ > most_missed_pulses) return cluster::Trouble::disk_frozen;
-  return failures_ > most_missed_pulses ? cluster::Trouble::disk_failed : cluster::Trouble::none;
+  return failures_ > most_failed_pulses ? cluster::Trouble::disk_failed : cluster::Trouble::none;
 }
 
 }  // namespace strake::server
