@@ -81,16 +81,29 @@ def test_replace_goes_on_though_service_stops():
     cluster.await_whole()
 
 
-def test_a_joiner_waits_until_a_lost_page_is_given_up():
+def join_beside_a_lost_page(*revisions):
     cluster = Cluster()
     first, joiner, _ = cluster.machines
     server = Server(folder=first.folder)
     make_objects(server.connect(), data=b"the keel")
+    for name in revisions:
+        server.connect().create_revision(name)
     stop_with_pages_stored(server)
     replace_stored(server, b"the keel", b"THE KEEL")
     cluster.begin()
     joiner.enter("join", url=cluster.url)
     joiner.start()
+    return cluster, first, joiner
+
+
+def test_a_joiner_does_not_wait_for_a_page_that_only_a_revision_has_lost():
+    cluster, _, joiner = join_beside_a_lost_page("issue 1")
+    cluster.cli("lost", "--erase")
+    cluster.await_status(lambda status: joiner.name in status["in_sync"])
+
+
+def test_a_joiner_waits_until_a_lost_page_is_given_up():
+    cluster, first, joiner = join_beside_a_lost_page()
     assert within(HANG_TIME, lambda: "no member has mended" in first.log())
     assert joiner.name not in cluster.await_problem("strake lost")["in_sync"]
     succeed(cluster.cli("lost", "--erase"))

@@ -49,3 +49,4 @@ def test_members_that_have_not_caught_up_give_them_to_nobody():
     lagging.start()
     fetch = "cluster", "replace", lost.name, "taken", "--address", lost.address, "--url", leaver
     assert not within(10, lambda: cli(*fetch).returncode == 0), "a revoked account got the keys"
+    assert not any(b"leaver" in it.read_bytes() for it in old.folder.parent.glob("*/key-holders"))

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import cli, succeed
+from harness import HANG_TIME, Fault, Server, cli, succeed, within
 
 
 def test_a_folder_that_was_moved_before_its_first_start_leaves_that_to_the_original():
@@ -25,7 +25,7 @@ def test_a_folder_that_was_moved_before_its_first_start_leaves_that_to_the_origi
     cluster.put("part", "confirmed")
 
 
-def test_the_archive_speaks_against_an_old_disk_and_one_that_lagged():
+def lose_a_commit_that_is_archived():
     cluster = Cluster().form("--archive", Path("archive").resolve())
     lost, rolled_back, lagging = cluster.machines
     cluster.put("part", "old")
@@ -40,6 +40,34 @@ def test_the_archive_speaks_against_an_old_disk_and_one_that_lagged():
     rolled_back.kill()
     put_back()
     succeed(cli("adopt", rolled_back.folder, "--current"))  # As a volume's snapshot would look.
+    return cluster
+
+
+def test_a_word_that_is_given_during_recovery_waits_for_the_archive():
+    cluster = lose_a_commit_that_is_archived()
+    lost, *survivors = cluster.machines
+    slow_recovery = Fault("pause", "/log").begin()
+    for machine in survivors:
+        machine.launcher = slow_recovery.launcher
+        machine.start()
+    vouch = "cluster", "vouch", survivors[0].folder, "--timeout", 2
+    assert within(HANG_TIME, lambda: "Vouched for server-2 and server-3" in cli(*vouch).stderr)
+    slow_recovery.end()
+    cluster.await_problem("strake restore")
+    assert within(
+        HANG_TIME,
+        lambda: any(
+            "Bring another member back" in it.log() or "hears no other" in it.log()
+            for it in survivors
+        ),
+    )
+    lost.start()
+    assert cluster.get("part") == "confirmed"
+
+
+def test_the_archive_speaks_against_an_old_disk_and_one_that_lagged():
+    cluster = lose_a_commit_that_is_archived()
+    lost, rolled_back, lagging = cluster.machines
     assert "the archive" in cli("cluster", "force", lagging.folder).stderr
     rolled_back.start()
     lagging.start()
@@ -47,3 +75,16 @@ def test_the_archive_speaks_against_an_old_disk_and_one_that_lagged():
     assert "the archive has changes" in cluster.cli("cluster", "vouch").stderr
     lost.start()
     assert cluster.get("part") == "confirmed"
+
+
+def test_no_cluster_is_made_of_a_folder_whose_archive_is_not_there():
+    first = Cluster().machines[0]
+    Path("share").mkdir()
+    server = Server("--archive", Path("share/archive").resolve(), folder=first.folder)
+    succeed(server.cli("backup", "backup"))
+    server.stop()
+    Path("share").rename("unmounted")
+    refusal = cli("cluster", "init", first.folder, "--address", first.address)
+    assert "the archive must be read first" in refusal.stderr
+    Path("unmounted").rename("share")
+    first.enter("init")

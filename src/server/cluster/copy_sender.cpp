@@ -84,6 +84,8 @@ bool CopySender::would_spread_damage(Time now) const {
   };
   const bool has_none =
       parts_.peers[to_].report.role == Role::empty || repairer_.has_asked_in_vain(to_);
+  // Giving up the page of a revision would take its sound ones too.
+  if (has_none && repairer_.present_is_sound()) return false;
   return parts_.alone() || !parts_.others(now, is_third).empty() || !has_none;
 }
 

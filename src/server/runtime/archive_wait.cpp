@@ -241,9 +241,9 @@ bool ArchiveWait::sit_out() {
   return !vigil || !vigil->is_stopped();
 }
 
-void require_no_proof_in_archive(const Folder& folder, const Store& store) {
+std::optional<std::string> require_no_proof_in_archive(const Folder& folder, const Store& store) {
   try {
-    std::ignore = ArchiveInquiry(std::nullopt, folder, store).attempt();
+    return ArchiveInquiry(std::nullopt, folder, store).attempt();
   } catch (const Superseded& proof) {
     refuse_superseded(folder, proof);
   }

@@ -29,6 +29,8 @@ class ArchiveWait {
 };
 
 // For a command that makes a member of a folder: throws Halted if its archive shows it to be old.
-void require_no_proof_in_archive(const Folder& folder, const Store& store);
+// Returns why it cannot judge.
+[[nodiscard]] std::optional<std::string> require_no_proof_in_archive(const Folder& folder,
+                                                                     const Store& store);
 
 }  // namespace strake::server

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "archive/link.hpp"
 #include "cli/cluster_commands.hpp"
 #include "cli/stopped_database.hpp"
 #include "cluster/member.hpp"
@@ -42,13 +43,25 @@ Descriptor require_stopped(const Folder& database) {
 
 StoppedDatabase::State migrate(const Folder& database) {
   StoppedDatabase stopped(database, require_stopped(database));
-  const StoppedDatabase::State state = stopped.migrate();
-  stopped.close([](const std::string& /*why*/) {});  // A server will catch the archive up.
+  StoppedDatabase::State state = stopped.migrate();
+  stopped.close([](const std::string& why) {  // Otherwise a server will catch the archive up.
+    if (why.ends_with("so this is an old disk")) throw Halted(why);
+  });
   return state;
 }
 
-void make_first_member(const Folder& database, const cluster::Address& self) {
-  const StoppedDatabase::State state = migrate(database);
+// A member never waits for its archive, as a single server would have.
+StoppedDatabase::State migrate_current(const Folder& database) {
+  StoppedDatabase::State state = migrate(database);
+  if (!state.unread_archive) return state;
+  throw DiskError(
+      fmt::format("the archive must be read first, since this disk may be older: {}. To go on "
+                  "without that check, remove {}",
+                  *state.unread_archive, link_path(database.directory()).string()));
+}
+
+void make_first_member(const Folder& database, const cluster::Address& self,
+                       const StoppedDatabase::State& state) {
   const MemberFile file{.cluster_id = net::random_hex(net::secret_bytes),
                         .generation = next_generation(database.directory()),
                         .self = self,
@@ -318,7 +331,7 @@ std::vector<server::Overview> require_dissolvable(const Contact& contact, const 
 
 }  // namespace
 
-void require_servable(const Folder& database) { migrate(database); }
+void require_servable(const Folder& database) { migrate_current(database); }
 
 void require_free_ports(const net::Address& first, const char* flag) {
   net::asio::io_context context;
@@ -355,7 +368,8 @@ std::string init_cluster(const fs::path& folder, const net::Address& address) {
   require_free_ports(address, "--address");
   etcd::require_installed();
   if (!exists) Folder::create(folder);
-  make_first_member(Folder(folder), self);
+  const Folder database(folder);
+  make_first_member(database, self, migrate_current(database));
   return fmt::format(
       "This is {}. Start it with `strake serve {}`, and then run `strake cluster join` on two more "
       "machines.",
@@ -401,7 +415,7 @@ std::string force_cluster(const fs::path& folder, bool anyway) {
   anyway ? give_up_damaged_log(database) : require_best_copy(database, running);
   database.adopt(/*new_history=*/true);
   MemberFile::remove(database.directory());
-  make_first_member(database, self);
+  make_first_member(database, self, migrate(database));
   return fmt::format(
       "{} now has a new history, which needs a new backup. Start it with `strake serve {}`. Empty "
       "the other members' folders, and bring them back with `strake cluster join`.",

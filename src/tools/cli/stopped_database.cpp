@@ -52,9 +52,10 @@ AccountAnswer StoppedDatabase::carry_out(const AccountRequest& request) {
 StoppedDatabase::State StoppedDatabase::migrate() {
   if (!store_.accounts()) no_room_for_accounts().raise();
   folder_.require_keys_of(accounts_);
-  server::require_no_proof_in_archive(folder_, store_);
+  auto unread = server::require_no_proof_in_archive(folder_, store_);
   folder_.add_checksum();
-  return {store_.history(), store_.newest().commit(), store_.accounts().value().revision};
+  return {store_.history(), store_.newest().commit(), store_.accounts().value().revision,
+          std::move(unread)};
 }
 
 Holdings StoppedDatabase::holdings() {

@@ -23,6 +23,7 @@ class StoppedDatabase {
     std::uint64_t history = 0;
     CommitNumber commit = 0;
     std::uint64_t accounts_revision = 0;
+    std::optional<std::string> unread_archive;  // Why that could not say whether the folder is old.
   };
 
   // `turn` is the folder's. Throws FolderInUse.

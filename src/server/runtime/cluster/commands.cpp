@@ -19,6 +19,15 @@ protocol::Failure unconfirmed(const cluster::Name& member) {
               "name a member's folder instead of a URL"};
 }
 
+std::optional<protocol::Failure> refusal_of_keys(const cluster::Address& self,
+                                                 const cluster::Status& status) {
+  const auto own = std::ranges::find(status.members, self, &cluster::MemberStatus::address);
+  if (own != status.members.end() && own->caught_up) return std::nullopt;
+  return protocol::Failure{
+      protocol::Cause::unavailable,
+      self.name + " has not caught up, so it gives out no keys; " + obstacle_in(status)};
+}
+
 }  // namespace
 
 void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& reply) {
@@ -26,6 +35,7 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
     Overview overview{.name = self_.name, .own_problems = store_.problems()};
     note_lack_of_archive(overview.own_problems);
     if (std::holds_alternative<AskInvitation>(greeting.request)) {
+      if (const auto refusal = refusal_of_keys(self_, status())) return reply(*refusal);
       if (const std::string& account = greeting.account; !account.empty()) {
         key_holders_.add({{account, store_.accounts().value_or(Accounts()).by_name[account].salt}});
       }
@@ -110,21 +120,17 @@ cluster::Member::Refusal MemberHost::vouch(Time now) {
         "another {} s. Start it there, or repeat this then",
         std::chrono::ceil<std::chrono::seconds>(granted_elsewhere_until_ - now).count());
   }
-  consult_archive(member_->status(now), now);
+  const cluster::Status seen = member_->status(now);
+  // The word waits until there is a log for the archive to judge.
+  vouch_deferred_ = seen.role == cluster::Role::recovering && file().membership.doubt.empty();
+  if (vouch_deferred_) return std::nullopt;
+  consult_archive(seen, now);
   if (lookout_.is_awaited(now)) return std::string(still_reading_archive);
   return member_->vouch(now);
 }
 
 cluster::Member::Refusal MemberHost::carry_out(const Greeting::Request& request, Time now) {
   if (std::holds_alternative<Vouch>(request)) return vouch(now);
-  if (std::holds_alternative<AskInvitation>(request)) {
-    const auto is_current = [&](const cluster::MemberStatus& member) {
-      return member.address == self_ && member.caught_up;
-    };
-    const cluster::Status seen = member_->status(now);
-    if (std::ranges::none_of(seen.members, is_current))
-      return "it has not caught up, so it gives out no keys; " + obstacle_in(seen);
-  }
   if (const auto* switching = std::get_if<SwitchOver>(&request)) {
     return member_->switch_over(switching->successor, now);
   }

@@ -355,6 +355,7 @@ void MemberHost::look_round(Time now) {
   cluster::Status status = status_at(now);
   consult_archive(status, now);
   use_first_start(status, now);
+  use_deferred_vouch(status, now);
   direct_clients(status, now);
   strays_.judge(status.role == cluster::Role::primary, listener_.connections() > 0, now);
   judge_reach(now);
@@ -389,6 +390,13 @@ void MemberHost::consult_archive(const cluster::Status& status, Time now) {
     lookout_.begin(resources_.options.archive, resources_.folder, file().membership.history,
                    *std::move(log), now);
   }
+}
+
+void MemberHost::use_deferred_vouch(const cluster::Status& status, Time now) {
+  if (serving_primary(status) && !has_lost_etcd(status)) vouch_deferred_ = false;
+  if (!vouch_deferred_ || status.role == cluster::Role::recovering || lookout_.is_awaited(now))
+    return;
+  if (const auto refusal = vouch(now)) spdlog::warn("{}", *refusal);
 }
 
 void MemberHost::direct_clients(const cluster::Status& status, Time now) {

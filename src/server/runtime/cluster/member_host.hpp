@@ -73,6 +73,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void look_round(Time now);
   void use_first_start(const cluster::Status& status, Time now);
   void consult_archive(const cluster::Status& status, Time now);
+  void use_deferred_vouch(const cluster::Status& status, Time now);
   void direct_clients(const cluster::Status& status, Time now);
   void judge_reach(Time now);
   void log_obstacle(const cluster::Status& status, Time now);
@@ -125,6 +126,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   std::map<cluster::Name, Heard> heard_;
   std::optional<std::string> lost_commit_;  // Found since the store was opened.
   ArchiveLookout lookout_;
+  bool vouch_deferred_ = false;
   bool unreachable_ = false;
   std::string rejection_;
   std::string logged_obstacle_;

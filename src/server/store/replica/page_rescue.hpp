@@ -17,6 +17,9 @@ class PageRescue {
   [[nodiscard]] std::vector<PageVersion> wanted(std::size_t most, bool only_awaited);
   // The versions that are listed as damaged. No I/O.
   [[nodiscard]] std::vector<PageVersion> damaged() const;
+  [[nodiscard]] bool present_is_sound() const {
+    return !parts_.contents.index.damage().next_after(0);
+  }
   // Those of the log, whether this member leads or follows.
   [[nodiscard]] std::vector<Epoch> epochs() const { return parts_.contents.ledger.epochs(); }
   // Whether the page has anything, and could be read without the disk.
