@@ -1,7 +1,13 @@
 // AS3: who waits without a thread. A read that is nested in another is under way beside it.
 #include "runtime/reads_under_way.hpp"
 
+#include <latch>
+
 #include <gtest/gtest.h>
+
+#include "runtime/readers.hpp"
+#include "store/posix_disk.hpp"
+#include "support/process.hpp"
 
 namespace strake::test {
 namespace {
@@ -38,6 +44,39 @@ TEST_F(CrowdOfReads, HoldsNobodyBackWhoMayNotWantTheSlowPage) {
     EXPECT_TRUE(may_read({1}));
     EXPECT_FALSE(may_read({1, 9}));
   });
+}
+
+TEST_F(CrowdOfReads, NF7PostponesNoFetchThatHasBegunToRead) {
+  const TempFolder folder;
+  PosixDisk disk(folder.path());
+  Store::create(disk, 1, StoreOptions::tiny());
+  Store store(disk, StoreOptions::tiny(), 1);
+  std::latch gathered(server::ReadsUnderWay::crowd);
+  std::latch done(1);
+  std::atomic<bool> postponed = false;
+  server::Readers readers(store);
+  for (std::size_t i = 0; i < server::ReadsUnderWay::crowd; ++i) {
+    readers.post({.run = [&](const serving::Job::Turn& turn) {
+      turn(
+          [&] {
+            gathered.count_down();
+            done.wait();
+          },
+          Batch{9});
+    }});
+  }
+  gathered.wait();
+  readers.post({.run = [&](const serving::Job::Turn& turn) {
+    if (postponed) return;
+    try {
+      for (const PageId page : {1, 9}) turn([] {}, Batch{page});
+    } catch (const serving::Job::Postponed&) {
+      postponed = true;
+    }
+    done.count_down();
+  }});
+  done.wait();
+  EXPECT_FALSE(postponed);
 }
 
 }  // namespace

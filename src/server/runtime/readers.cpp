@@ -30,14 +30,18 @@ void Readers::post(serving::Job job) {
       run([&](const Read& read, Pages pages) { pace_.take_turn(read, pages.size(), due); });
     });
   }
-  post_urgent(std::make_shared<const serving::Job>(std::move(job)));
+  post_urgent(std::make_shared<const serving::Job>(std::move(job)), /*is_new=*/true);
 }
 
-void Readers::post_urgent(const std::shared_ptr<const serving::Job>& job) {
-  (job->kind == Kind::inquiry ? inquiries_ : urgent_).post([this, job] {
+// A job that is run again begins its bounds on time and reads afresh. So it may be postponed only
+// once, and before it has read anything.
+void Readers::post_urgent(const std::shared_ptr<const serving::Job>& job, bool is_new) {
+  (job->kind == Kind::inquiry ? inquiries_ : urgent_).post([this, job, is_new] {
+    ReadsUnderWay::Call retry;
+    if (is_new) retry = [this, job] { post_urgent(job, /*is_new=*/false); };
     job->run([&](const Read& read, Pages pages) {
       const Time began = LeaseClock::now();
-      if (!urgent_reads_.try_read(pages, read, [this, job] { post_urgent(job); }))
+      if (!urgent_reads_.try_read(pages, read, std::exchange(retry, nullptr)))
         throw serving::Job::Postponed();
       pace_.note_urgent_read(LeaseClock::now() - began, pages.size());
     });

@@ -24,7 +24,7 @@ class Readers {
   using Read = std::function<void()>;
   using Pages = std::span<const PageId>;
 
-  void post_urgent(const std::shared_ptr<const serving::Job>& job);
+  void post_urgent(const std::shared_ptr<const serving::Job>& job, bool is_new);
   // Whether the state has been out of date for seconds, so that its reader is a long view.
   [[nodiscard]] bool is_old(CommitNumber state);
 

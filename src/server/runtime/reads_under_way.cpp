@@ -10,7 +10,7 @@ bool ReadsUnderWay::try_read(std::span<const PageId> pages, const Call& read, co
   std::ranges::sort(wanted);
   MutexLock lock(mutex_);
   for (const PageId page : wanted) {
-    if (!is_crowded(page, wanted)) continue;
+    if (!retry || !is_crowded(page, wanted)) continue;
     waiters_.push_back({page, retry});
     return false;
   }

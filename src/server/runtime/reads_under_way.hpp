@@ -17,6 +17,7 @@ class ReadsUnderWay {
 
   // Calls `read`, which must not throw, unless a crowd is reading one of the pages and shares no
   // page but these. Then it returns false, and calls `retry` once one of those reads has ended.
+  // With no `retry`, it always reads.
   [[nodiscard]] bool try_read(std::span<const PageId> pages, const Call& read, const Call& retry);
 
  private:

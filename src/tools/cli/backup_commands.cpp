@@ -102,6 +102,15 @@ Aside look_aside(client::Client& client) {
   }
 }
 
+void report_aside(Aside aside, std::string_view copy) {
+  if (aside == Aside::nothing) return;
+  fmt::print(stderr, "strake: the {} has nothing that `strake lost` lists as set aside\n", copy);
+  if (aside == Aside::sound_data) {
+    throw Incomplete(fmt::format(
+        "some of that can be read again. Run `strake lost --put-back`, and take another {}", copy));
+  }
+}
+
 // For the forms of `strake lost` that change the database, each in many commits.
 template <class Steps>
 auto in_many_commits(Steps steps) {
@@ -162,14 +171,9 @@ void take_backup(const Target& target, const std::string& destination) {
   }
   write_output(fmt::format("Backed up commit {} to {}\n", manifest.inventory.commit,
                            printable(destination)));
-  if (aside != Aside::nothing)
-    fmt::print(stderr, "strake: the backup has nothing that `strake lost` lists as set aside\n");
+  report_aside(aside, "backup");
   if (!left_out.empty()) {
     throw Incomplete("the backup lacks the revisions named above, so keep your earlier ones");
-  }
-  if (aside == Aside::sound_data) {
-    throw Incomplete(
-        "some of that can be read again. Run `strake lost --put-back`, and back up again");
   }
 }
 
@@ -238,10 +242,11 @@ void dump(const Target& target, const std::optional<std::string>& revision) {
     whole = false;
     fmt::print(stderr, "strake: the dump lacks {}\n", printable(what));
   };
-  dump::write_dump(open_client(target, "strake dump"),
-                   revision ? std::optional(Revision{*revision}) : std::nullopt, write_output, lost,
-                   ProgressBar("Dumping").listener());
+  const auto client = open_client(target, "strake dump");
+  dump::write_dump(client, revision ? std::optional(Revision{*revision}) : std::nullopt,
+                   write_output, lost, ProgressBar("Dumping").listener());
   if (!whole) throw Incomplete("the dump has all but what is named above");
+  if (!revision) report_aside(look_aside(*client), "dump");
 }
 
 void load(const std::string& path, const std::string& folder) {

@@ -14,4 +14,6 @@ def test_once_the_sector_reads_again():
     succeed(server.cli("lost", "--erase"))
     sector.end()
     require("can be read again" in server.cli("backup", "backup").stderr, "a backup to say so")
-    assert "aside" in server.cli("dump").stderr, "the dump passes for whole"
+    done = server.cli("dump")
+    assert done.returncode == 23 and "aside" in done.stderr, "the dump passes for whole"
+    print(done.returncode, done.stderr)
