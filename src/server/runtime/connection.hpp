@@ -5,6 +5,7 @@
 #include "net/intake.hpp"
 #include "runtime/incoming_client.hpp"
 #include "runtime/message_pool.hpp"
+#include "runtime/queue_guard.hpp"
 #include "runtime/workers.hpp"
 #include "serving/service.hpp"
 
@@ -76,8 +77,8 @@ class Connection final : public Task, public serving::Transport {
   bool hung_up_ = false;
   bool recalled_ = false;
   bool said_goodbye_ = false;
-  bool disconnected_ = false;       // Only what waits in `intake_` is left.
-  bool postponed_ = false;          // It reads no more until its turn behind the others.
+  bool disconnected_ = false;            // Only what waits in `intake_` is left.
+  bool postponed_ = false;               // It reads no more until its turn behind the others.
   HashSet<protocol::Key> housekeeping_;  // Open updates that yield, such as a split.
 
   std::atomic<bool> ousted_ = false;     // By the pool.
@@ -91,6 +92,7 @@ class Connection final : public Task, public serving::Transport {
   std::optional<IncomingClient> incoming_client_ STRAKE_GUARDED_BY(latch_);  // Until it has ended.
   std::shared_ptr<serving::Session> session_;  // Changes under the latch, and never during a call.
   net::Intake intake_ STRAKE_GUARDED_BY(latch_);
+  QueueGuard queue_guard_ STRAKE_GUARDED_BY(latch_);
   MessagePool::Holder memory_ STRAKE_GUARDED_BY(latch_);
   std::optional<protocol::Failure> last_words_ STRAKE_GUARDED_BY(latch_);
   // Nothing is sent until the socket is watched, so a client is welcomed only if it can be served.
