@@ -1,9 +1,22 @@
 """A check-out that has gone refuses its connection's saves, unless it was checked in."""
 
 import contextlib
+import os
 
 import strake
-from harness import Server, cli, make_objects, read, replace_stored, require, succeed, write
+from harness import (
+    MIB,
+    Server,
+    cli,
+    fill,
+    make_objects,
+    read,
+    replace_stored,
+    require,
+    small_disk,
+    succeed,
+    write,
+)
 from operating import serve_instead, stop_with_pages_stored
 
 
@@ -53,3 +66,18 @@ def test_checked_in_by_another_tool_before_a_backup():
     succeed(cli("restore", "backup", "restored"))
     serve_instead(server, "restored")
     db.update(edit)
+
+
+def test_checked_in_by_another_tool_on_a_full_disk():
+    disk = small_disk("400M")
+    server = Server(folder=disk / "db")
+    db = server.connect()
+    file = db.update(lambda tx: tx.create_file("block"))
+    number = db.check_out(files=file)
+    fill(disk)
+    for data in os.urandom(MIB), b"x":
+        with contextlib.suppress(strake.StorageFull):
+            for _ in range(1000):
+                db.update(lambda tx, data=data: tx.create(file, data))
+    server.connect().check_in(number)
+    assert not db.check_outs()

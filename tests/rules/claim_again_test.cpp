@@ -342,6 +342,21 @@ TEST_F(ClaimAgain, MG6AThreadThatRenewsTheClaimExcusesTheEditorAtNoLoss) {
   }
 }
 
+TEST_F(ClaimAgain, ND1AnEarlierReadDoesNotExcuseTheUndoOfItsMerge) {
+  EXPECT_FALSE(lost.held());
+  lost = a.db.claim(p);
+  merge({p});
+  for (const bool told : {false, true}) {
+    restart_server();
+    b.write({p}, "B");
+    a.read(r);
+    EXPECT_FALSE(told && lost.held());
+    lost = a.db.claim(p);
+    expect_refused(p);
+    merge({p});
+  }
+}
+
 TEST_F(ClaimAgain, KB4TwoCallsAtOnceLeaveTheCheckWhereverOneIsInterrupted) {
   expect_refused(p);
   a.station.route.least_delay = a.station.route.most_delay = 10ms;

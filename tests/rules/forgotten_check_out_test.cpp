@@ -131,6 +131,53 @@ TEST_F(ForgottenCheckOut, MG7DoesNotRefuseWhatARequiredOneCovers) {
   }
 }
 
+TEST_F(ForgottenCheckOut, ND2ACheckInThatWasNotAnsweredCountsOnlyIfItCommitted) {
+  for (const auto& [lost, id] : {std::pair(to_server, p), std::pair(to_client, p2)}) {
+    const CheckOutNumber number = ana.check_out(id);
+    station.route.hold(lost);
+    EXPECT_THROW(ana.check_in(number), OutcomeUnknown);
+    restart_server();
+    station.route.release(lost);
+    pass(20s);
+  }
+  const std::vector<CheckOut> standing = c.db.check_outs();
+  ASSERT_EQ(standing.size(), 1U);
+  forget(standing.front().number);
+  save(p2);
+  expect_refused(p);
+}
+
+TEST_F(ForgottenCheckOut, ND3ASaveElsewhereTellsTheProgramNothing) {
+  forget(ana.check_out(file));
+  ana.update([&](Transaction& txn) { set(txn, q, "note"); });
+  ana.check_in(ana.check_out(p));
+  expect_refused(p);
+}
+
+TEST_F(ForgottenCheckOut, ND5TheRequiredOneMayBeAnotherTools) {
+  forget(ana.check_out(std::array{p, q}));
+  const CheckOutNumber again = other_tool.check_out(file);
+  const auto save_under_it = [&](ObjectId id) {
+    ana.update([&](Transaction& txn) {
+      set(txn, id, "merged");
+      txn.require_check_out(again);
+    });
+  };
+  save_under_it(p);
+  EXPECT_THROW(save_under_it(q), ClaimLost);
+}
+
+TEST_F(ForgottenCheckOut, ND7ThoseThatOthersCheckedInDoNotPileUp) {
+  for (int i = 0; i < 1200; ++i) {
+    const FileId block =
+        b.db.update([&](Transaction& txn) { return txn.create_file(std::to_string(i)); });
+    other_tool.check_in(ana.check_out(block));
+  }
+  const std::uint64_t before = ana.counters().bytes_received;
+  save(p);  // The answer names each that the connection still kept.
+  EXPECT_LT(ana.counters().bytes_received - before, sizeof(CheckOutNumber) * 500);
+}
+
 TEST_F(ForgottenCheckOut, AnOwnCheckInFailsNoCommitThatCrossesIt) {
   const CheckOutNumber number = ana.check_out(file);
   Transaction txn = ana.begin();

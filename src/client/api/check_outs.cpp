@@ -87,8 +87,8 @@ CheckOutNumber Database::check_out(FileId file, std::string_view label) {
 void Database::check_in(CheckOutNumber number) {
   try {
     end_check_out(client(), protocol::CheckIn{number});
-  } catch (const OutcomeUnknown&) {
-    client_->note_check_in(number);  // If it has committed, a restart may leave no word of it.
+  } catch (const OutcomeUnknown& doubt) {
+    client_->note_check_in(number, doubt.id());
     throw;
   } catch (const NotFound&) {
     client_->note_check_in(number);

@@ -47,9 +47,9 @@ void ClaimedObjects::Reader::note_read(const Version& version, bool told) {
   if (told) merged = newest;
 }
 
-bool ClaimedObjects::Reader::has_merged(const Version& change) const {
+bool ClaimedObjects::Reader::has_merged(const Change& change) const {
   const auto shows_it = [&](const Version& read) {
-    return read.digest == change.digest || read.state > change.state;
+    return read.state > (read.digest == change.found.digest ? change.after : change.found.state);
   };
   return merged && shows_it(*merged) && shows_it(newest);
 }
@@ -345,7 +345,7 @@ std::vector<ClaimedObjects::Entry> ClaimedObjects::to_check(std::span<const Redo
 bool ClaimedObjects::admit(const Entry& entry, const Version& found, const Save& save) {
   Known& known = known_.at(entry);
   if (known.differs_from(found.digest)) {
-    known.change = found;
+    known.change = {known.expected.value_or(found).state, found};
     if (!has_heir(entry, save.began)) return false;
   }
   if (!known.change || known.owner.has_merged(*known.change)) return true;

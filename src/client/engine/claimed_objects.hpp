@@ -118,9 +118,14 @@ class ClaimedObjects {
     Version newest_;
     State other_;  // The newest in which it had another digest than that.
   };
+  // By someone else: it came after one state, and a save has found it in another.
+  struct Change {
+    State after;
+    Version found;
+  };
   struct Reader {
     void note_read(const Version& version, bool told);
-    [[nodiscard]] bool has_merged(const Version& change) const;
+    [[nodiscard]] bool has_merged(const Change& change) const;
 
     Thread thread{};
     Version newest{};                 // That it has read.
@@ -132,8 +137,8 @@ class ClaimedObjects {
     std::optional<Version> expected;                    // Nothing until the object has been read.
     std::optional<std::pair<Digest, Digest>> contents;  // Those of a stub, and of its bytes.
     Sightings sightings;
-    std::optional<Version> change;  // The last by someone else that a save has found.
-    Reader owner;                   // The claim's own thread.
+    std::optional<Change> change;  // The last.
+    Reader owner;                  // The claim's own thread.
     std::vector<Reader> others;
     bool told = false;
     // The claim's own thread is the likeliest to hold a draft, so it must have been told itself, or

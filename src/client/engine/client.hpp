@@ -75,7 +75,8 @@ class Client final : private Link::Listener {
 
   // Calls `commit`, which takes the check-out and sets its number. Later commits rely on it.
   void take_check_out(const protocol::TakeCheckOut& take, const std::function<void()>& commit);
-  void note_check_in(CheckOutNumber number) noexcept;
+  // `doubt` is its commit, if that was not answered.
+  void note_check_in(CheckOutNumber number, std::optional<TransactionId> doubt = {}) noexcept;
 
   [[nodiscard]] OpenUploads& uploads() { return uploads_; }
   [[nodiscard]] Counters counters();

@@ -12,7 +12,7 @@ std::vector<CheckOutNumber> Client::ended_before(Lock& lock, const TakenCheckOut
   HashSet<CheckOutNumber> repeated;
   for (const auto* near : check_outs_.near(cover)) {
     const bool overlaps = TakenCheckOuts::overlap(near->cover, cover);
-    if (near->lost || (overlaps && near->has_ended())) {
+    if (near->told || (overlaps && near->has_ended())) {
       ended.push_back(near->number);
     } else if (overlaps) {
       repeated.insert(near->number);
@@ -68,9 +68,10 @@ void Client::take_check_out(const protocol::TakeCheckOut& take,
   }
 }
 
-void Client::note_check_in(CheckOutNumber number) noexcept {
+void Client::note_check_in(CheckOutNumber number, std::optional<TransactionId> doubt) noexcept {
   const Lock lock(mutex_);
-  check_outs_.remove(number);
+  if (!doubt) return check_outs_.remove(number);
+  if (auto* taken = check_outs_.find(number)) taken->check_in = doubt;
 }
 
 }  // namespace strake::client

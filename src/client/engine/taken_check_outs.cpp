@@ -29,6 +29,19 @@ void TakenCheckOuts::remove(CheckOutNumber number) noexcept {
   all_.remove_if([&](const Taken& taken) { return taken.number == number; });
 }
 
+std::vector<CheckOutNumber> TakenCheckOuts::next_to_review() {
+  constexpr std::size_t batch = 256;
+  std::vector<CheckOutNumber> numbers;
+  ++takes_;
+  if (all_.size() < batch || takes_ < batch / 2) return numbers;
+  takes_ = 0;
+  for (std::size_t i = 0; i < batch; ++i) {
+    if (!all_.front().lost && !all_.front().doubt) numbers.push_back(all_.front().number);
+    all_.splice(all_.end(), all_, all_.begin());
+  }
+  return numbers;
+}
+
 void TakenCheckOuts::renew(CheckOutNumber ended, const Cover& cover) {
   Taken* taken = find(ended);
   if (taken == nullptr) return;

@@ -21,9 +21,11 @@ class TakenCheckOuts {
   struct Taken {
     CheckOutNumber number = 0;
     Cover cover;
-    Cover renewed;                       // What has been checked out again since it ended.
-    std::optional<TransactionId> doubt;  // The commit that took it, if that was not answered.
-    bool lost = false;                   // It has ended, and the server knows of no check-in.
+    Cover renewed;                          // What has been checked out again since it ended.
+    std::optional<TransactionId> doubt;     // The commit that took it, if that was not answered.
+    std::optional<TransactionId> check_in;  // Likewise, the last that would have ended it.
+    bool told = false;                      // It has caused ClaimLost.
+    bool lost = false;                      // It has ended, and the server knows of no check-in.
 
     [[nodiscard]] bool has_ended() const {
       return lost || !renewed.objects.empty() || !renewed.files.empty();
@@ -37,6 +39,9 @@ class TakenCheckOuts {
   void remove(CheckOutNumber number) noexcept;
   // One that has ended no longer stands in the way of saves to what `cover` has.
   void renew(CheckOutNumber ended, const Cover& cover);
+  // Call at each check-out or check-in. Now and then it gives some to ask the server about, in
+  // turn, so that those that other connections have checked in do not pile up.
+  [[nodiscard]] std::vector<CheckOutNumber> next_to_review();
   [[nodiscard]] Taken* find(CheckOutNumber number);
   [[nodiscard]] bool empty() const { return all_.empty(); }
 
@@ -53,6 +58,7 @@ class TakenCheckOuts {
 
  private:
   std::list<Taken> all_;
+  std::size_t takes_ = 0;
 };
 
 }  // namespace strake::client

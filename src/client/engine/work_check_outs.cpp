@@ -21,19 +21,36 @@ TakenCheckOuts::Cover written_by(std::span<const Redo> parts) {
 
 }  // namespace
 
+void Work::for_each_required(Lock& lock, const TakenCheckOuts::Cover& written,
+                             const std::function<void(const TakenCheckOuts::Cover&)>& each) {
+  HashSet<CheckOutNumber> of_others;
+  for (const CheckOutNumber number : check_out_terms().strictly_required()) {
+    if (const auto* own = client_.check_outs_.find(number)) {
+      each(own->cover);
+    } else {
+      of_others.insert(number);
+    }
+  }
+  if (of_others.empty() ||
+      std::ranges::none_of(client_.check_outs_.near(written), &TakenCheckOuts::Taken::lost))
+    return;
+  const auto listed = client_.insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{});
+  for (const protocol::CheckedOut& one : listed.all) {
+    if (!of_others.contains(one.number)) continue;
+    each(TakenCheckOuts::prepare({.objects = one.objects, .files = one.files}).front().cover);
+  }
+}
+
 TakenCheckOuts::Cover Work::unvouched(Lock& lock, std::span<const Redo> parts) {
   TakenCheckOuts::Cover written = written_by(parts);
   if (!check_out_terms_) return written;
   HashSet<FileId> files;
-  for (const CheckOutNumber number : check_out_terms_->strictly_required()) {
-    const auto* required = client_.check_outs_.find(number);
-    if (required == nullptr) continue;
-    files.insert(required->cover.files.begin(), required->cover.files.end());
+  for_each_required(lock, written, [&](const TakenCheckOuts::Cover& cover) {
+    files.insert(cover.files.begin(), cover.files.end());
     for (auto& [page, objects] : written.objects) {
-      if (const auto* named = find_in(required->cover.objects, page))
-        objects = objects.without(*named);
+      if (const auto* named = find_in(cover.objects, page)) objects = objects.without(*named);
     }
-  }
+  });
   // To learn a page's file may take a round trip.
   const auto may_refuse = [&](const auto* one) {
     return one->lost || TakenCheckOuts::overlap(one->cover, written);
@@ -50,6 +67,10 @@ TakenCheckOuts::Cover Work::unvouched(Lock& lock, std::span<const Redo> parts) {
 void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
   TakenCheckOuts& taken = client_.check_outs_;
   if (taken.empty()) return;
+  if (check_out_terms_ && check_out_terms_->change) {  // It writes nothing, and is rerun unseen.
+    for (const CheckOutNumber number : taken.next_to_review()) check_out_terms().rely_on(number);
+    return;
+  }
   const TakenCheckOuts::Cover written = unvouched(lock, parts);
   settle_check_outs(lock, written);
   std::vector<CheckOutNumber> numbers;
@@ -80,11 +101,17 @@ void Work::settle_check_outs(Lock& lock, const TakenCheckOuts::Cover& written) {
   std::vector<std::pair<CheckOutNumber, TransactionId>> doubts;
   for (const auto* near : taken.near(written)) {
     if (near->doubt) doubts.emplace_back(near->number, *near->doubt);
+    if (near->check_in) doubts.emplace_back(near->number, *near->check_in);
   }
   for (const auto& [number, id] : doubts) {
     const std::optional<Verdict> verdict = client_.verdict_if_any(lock, id);
-    if (verdict && verdict->outcome == Outcome::aborted) taken.remove(number);
-    if (auto* settled = taken.find(number)) settled->doubt.reset();
+    auto* settled = taken.find(number);
+    if (settled == nullptr) continue;
+    if (settled->doubt != id && settled->check_in != id) continue;
+    const bool of_take = settled->doubt == id;
+    (of_take ? settled->doubt : settled->check_in).reset();
+    if (verdict && verdict->outcome == (of_take ? Outcome::aborted : Outcome::committed))
+      taken.remove(number);
   }
 }
 
@@ -96,6 +123,7 @@ void Work::check_lost_check_outs(Lock& lock, const TakenCheckOuts::Cover& writte
   for (const TakenCheckOuts::Taken& one : lost) {
     const auto object = client_.covered(lock, one, written.objects);
     if (!object) continue;
+    if (auto* taken = client_.check_outs_.find(one.number)) taken->told = true;
     throw ClaimLost(fmt::format("check-out {} has ended, so others may have changed object {}; "
                                 "check it out again, read it again and merge",
                                 one.number, fmt::underlying(*object)),

@@ -245,8 +245,19 @@ std::optional<Ruling> CheckOuts::rule_on(Transaction& transaction,
   for (const Transaction* writer : partly_logged) {
     if (after && Coverage(*after, space_).meets(*writer)) return Admission::page_awaited;
   }
-  std::vector<Redo> parts{redo_for(*change, session.id, after)};
-  const Admission admission = store_.admit(parts);
+  return admit(transaction, *change);
+}
+
+Admission CheckOuts::admit(Transaction& transaction,
+                           const protocol::CheckOutTerms::Change& change) {
+  Transaction::CheckOuts& own = *transaction.check_outs;
+  own.marked = leaves_a_mark(change, transaction.session);
+  std::vector<Redo> parts{redo_for(change, own.marked, own.after)};
+  Admission admission = store_.admit(parts);
+  if (admission == Admission::disk_full && std::exchange(own.marked, false)) {
+    parts = {redo_for(change, own.marked, own.after)};  // A mere erase goes on.
+    admission = store_.admit(parts);
+  }
   if (admission == Admission::granted) transaction.parts = std::move(parts);
   return admission;
 }
@@ -262,7 +273,7 @@ void CheckOuts::on_logged(Transaction& transaction, CommitNumber commit) {
   if (own != nullptr && own->terms.change) {
     const CheckOutNumber number = number_in(*own->terms.change);
     const CheckOutSlot slot = table_.slot_for(number);
-    if (leaves_a_mark(*own->terms.change, transaction.session)) {
+    if (own->marked) {
       check_ins_.add_mark(number);
     } else if (is_sound_check_in(*own->terms.change, table_)) {
       check_ins_.add_unmarked(number);
@@ -406,7 +417,7 @@ bool CheckOuts::leaves_a_mark(const protocol::CheckOutTerms::Change& change,
   return is_sound_check_in(change, table_) && (taker == nullptr || *taker != session);
 }
 
-Redo CheckOuts::redo_for(const protocol::CheckOutTerms::Change& change, SessionId session,
+Redo CheckOuts::redo_for(const protocol::CheckOutTerms::Change& change, bool marked,
                          const After& after) const {
   const CheckOutNumber number = number_in(change);
   const CheckOutSlot slot = table_.slot_for(number);
@@ -422,7 +433,7 @@ Redo CheckOuts::redo_for(const protocol::CheckOutTerms::Change& change, SessionI
   }
   if (after) to_put[slot] = &*after;
   const auto [mark_slot, new_mark] = check_ins_.next_mark(number);
-  if (leaves_a_mark(change, session)) to_put[mark_slot] = &new_mark;
+  if (marked) to_put[mark_slot] = &new_mark;
   for (const auto& [place, check_out] : to_put) put_check_out(redo, place, *check_out);
   return redo.finish();
 }

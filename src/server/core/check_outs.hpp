@@ -34,6 +34,9 @@ class CheckOuts {
  private:
   void load(const Page& page);
   [[nodiscard]] Ruling try_to_load(PageChecks& page_checks);
+  // If it is granted, the transaction has its redo.
+  [[nodiscard]] Admission admit(Transaction& transaction,
+                                const protocol::CheckOutTerms::Change& change);
   [[nodiscard]] bool needs_table(const Transaction& transaction) const;
   [[nodiscard]] std::optional<Failure> unmet(const Session& session,
                                              const protocol::CheckOutTerms& terms) const;
@@ -53,7 +56,7 @@ class CheckOuts {
   [[nodiscard]] Failure no_such(CheckOutNumber number) const;
   [[nodiscard]] bool leaves_a_mark(const protocol::CheckOutTerms::Change& change,
                                    SessionId session) const;
-  [[nodiscard]] Redo redo_for(const protocol::CheckOutTerms::Change& change, SessionId session,
+  [[nodiscard]] Redo redo_for(const protocol::CheckOutTerms::Change& change, bool marked,
                               const After& after) const;
 
   CheckOutTable& table_;

@@ -117,6 +117,7 @@ struct Transaction : Locker {
   struct CheckOuts {
     protocol::CheckOutTerms terms;
     std::optional<protocol::CheckedOut> after;  // What their change makes of the check-out.
+    bool marked = false;                        // Its redo records a check-in.
   };
   std::unique_ptr<CheckOuts> check_outs;               // If its commit has such terms.
   std::unique_ptr<protocol::RevisionChange> revision;  // Likewise.
