@@ -156,7 +156,8 @@ class Starter {
 
  private:
   static bool is_busy(const cluster::MemberStatus& member) {
-    return member.role == cluster::Role::recovering || member.role == cluster::Role::copying;
+    return member.role == cluster::Role::recovering || member.role == cluster::Role::copying ||
+           member.checks_copy;
   }
 
   [[nodiscard]] server::Contact contact(Duration timeout = 2s) const {

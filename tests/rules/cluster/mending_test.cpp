@@ -227,7 +227,7 @@ class RottedLog : public ClusterStage {
     node.sound = false;
   }
   // Gives the addresses of four groups that every start must read.
-  std::vector<std::uint64_t> write_and_cut_power() {
+  std::vector<std::uint64_t> write_and_cut_power(std::initializer_list<Node*> nodes) {
     std::vector<std::uint64_t> addresses;
     for (const char* value : {"1", "2", "3", "4"}) {
       addresses.push_back(log_of(a).forced.address);
@@ -239,7 +239,7 @@ class RottedLog : public ClusterStage {
       });
     }
     pass(1100ms);  // Their marks move.
-    stop_all();
+    for (Node* node : nodes) node->stop(Crash::power_loss);
     heal();
     return addresses;
   }
@@ -309,7 +309,7 @@ TEST_F(RottedLog, KB13AtItsEndIsNoticedThoughItsMarkCouldNotBeRenamed) {
 }
 
 TEST_F(RottedLog, MA4OfTwoMembersIsMendedByTheThirdAfterAPowerCut) {
-  const auto addresses = write_and_cut_power();
+  const auto addresses = write_and_cut_power({&a, &b, &c});
   rot(b, addresses[0]);
   rot(c, addresses[2]);
   b.start();
@@ -321,8 +321,15 @@ TEST_F(RottedLog, MA4OfTwoMembersIsMendedByTheThirdAfterAPowerCut) {
   for (const Node* node : {&b, &c}) EXPECT_GT(notes(*node, "log mended"), 0);
 }
 
+TEST_F(RottedLog, NE7OfBothStandbysIsMendedByAPrimaryThatRunsOn) {
+  const auto addresses = write_and_cut_power({&b, &c});
+  rot(b, addresses[0]);
+  rot(c, addresses[2]);
+  expect_recovery();
+}
+
 TEST_F(RottedLog, NA4ThatReadsAgainLeavesNoDoubt) {
-  const std::uint64_t address = write_and_cut_power().front();
+  const std::uint64_t address = write_and_cut_power({&a, &b, &c}).front();
   for (Node* node : {&b, &c}) {
     rot(*node, address);
     node->start();

@@ -100,6 +100,8 @@ TEST_F(WholeCopy, NA2LetsNoMachineBeLostUntilItsReceiverHasReadIt) {
   };
   spoil_on_the_way();
   c.start();
+  ASSERT_TRUE(soon([&] { return c.process().report().checks_copy; }, 30s));
+  EXPECT_TRUE(c.status().members.back().checks_copy);
   while (!a.status().can_lose_one && notes(c, "pages mended") == 0) pass(10ms);
   EXPECT_GT(notes(c, "pages mended"), 0);
   heal();
