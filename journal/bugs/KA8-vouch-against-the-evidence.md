@@ -23,3 +23,6 @@ both go back beside a running third now need `force`.
 
 **What cannot be fixed.** Let c stop at time t, and b be put back to its disk of t. Then b and c hold byte for byte what they would had all three lost power at t,
 where `vouch` is right. With no archive, only the lost member and clients differ. `Known.KA8*` stays.
+
+**Later.** A model's test of this fix gave `vouch` during recovery, before the archive could be asked (NE8). Such a word now waits for the verdict.
+`cluster init` ignored an archive that it could not read, though a member never waits for one, and now refuses. Both have tests in `Cluster.vouching`.

@@ -13,3 +13,6 @@
 **Cost.** After a power cut that empties one member, `vouch` must come before `replace`. `Cluster.old_folders.three_go_on*` now meets that refusal first.
 
 **Left.** The same URL can still `vouch`, which undoes the revocation like any other change that both members lack. That is [KA8](KA8-vouch-against-the-evidence.md), and an archive prevents it.
+
+A model's test of this fix showed that a member which was only cut off still counts as caught up (NE1, open). It also found that a refused account was recorded as
+holding the keys (NE5). The refusal now comes first, which the same test checks.

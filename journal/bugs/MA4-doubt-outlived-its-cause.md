@@ -17,3 +17,5 @@ tried to mend it. It now tries that first, for as long as some member may yet co
 
 It had seemed that mending cannot show where a log ended. But a commit that fewer than three held is covered by the mark in `state`. So a log that is mended up to
 its mark is as good as any that opens. `RottedLog.MA4*` and `NA4*` show it. A survivor with a damaged log now stays closed while it is alone.
+
+A first form skipped the mending if any member was trusted, though that one's etcd might have no quorum (NE7, found by a model's test of it; `RottedLog.NE7*`).
