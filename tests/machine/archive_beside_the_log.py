@@ -24,8 +24,10 @@ from harness import (
 )
 
 
-def restored(archive, name):
-    succeed(cli("restore", "backup", name, "--archive", archive))
+def restored(archive, name, *, behind=False):
+    done = cli("restore", "backup", name, "--archive", archive)
+    if not (behind and "was behind" in done.stderr):
+        succeed(done)
     server = Server()
     server.kill()
     server.folder = Path(name)
@@ -125,7 +127,7 @@ def test_power_cuts_under_load():
             writer.end()
         behind = says_the_archive_is_behind(server)
 
-        copy = restored(archive, f"restored-{turn}")
+        copy = restored(archive, f"restored-{turn}", behind=behind)
         server.start()
         db = server.connect()
         for part, writer in zip(parts, writers, strict=True):

@@ -1,5 +1,6 @@
 """An archive that is known to lack commits never passes for a whole one."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -9,8 +10,8 @@ from harness import HANG_TIME, Server, cli, require, succeed, within
 INCOMPLETE = 23
 
 
-def archived_server(archive):
-    server = Server("--archive", Path(archive).resolve())
+def archived_server(archive, **options):
+    server = Server("--archive", Path(archive).resolve(), **options)
     succeed(server.cli("backup", "backup"))
     succeed(server.cli("put", "part", input="first"))
     await_health(server)
@@ -91,3 +92,40 @@ def test_an_adopted_folder_knows_its_archive_after_a_power_cut():
     succeed(cli("verify", disk / "db"))
     server.folder = disk / "db"
     restart_with(server, "archive")
+
+
+def await_notice(archive):
+    assert within(HANG_TIME, lambda: "was behind" in cli("verify", archive).stdout)
+
+
+def test_mf9_one_that_a_start_left_out_says_so_until_a_backup():
+    server = archived_server("archive")
+    server.stop()
+    server.flags = ()
+    server.start()
+    succeed(server.cli("put", "part", input="second"))
+    await_notice("archive")
+    server.kill()
+    assert cli("restore", "backup", "short", "--archive", "archive").returncode == INCOMPLETE
+
+    server.flags = ("--archive", Path("archive").resolve())
+    server.start()
+    succeed(server.cli("backup", "later"))
+    await_health(server)
+    server.stop()
+    succeed(cli("restore", "later", "whole", "--archive", "archive"))
+
+
+def test_me10_one_whose_newest_file_is_read_only_says_so_until_a_backup():
+    launcher = ("setpriv", "--bounding-set", "-dac_override") if os.geteuid() == 0 else ()
+    server = archived_server("archive", launcher=launcher)
+    succeed(server.cli("put", "part", input="only the tail is forced"))
+    server.kill()
+    max(Path("archive").glob("*/*.log")).chmod(0o400)
+    server.start()
+    succeed(server.cli("put", "part", input="second"))
+    await_notice("archive")
+    succeed(server.cli("backup", "later"))
+    await_health(server)
+    server.stop()
+    succeed(cli("restore", "backup", "whole", "--archive", "archive"))

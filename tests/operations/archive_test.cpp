@@ -176,6 +176,18 @@ TEST_F(ArchiveFiles, O5OneThatIsCutBetweenTwoWritesIsNoticed) {
   EXPECT_THROW(add(2), DiskError);
 }
 
+TEST_F(ArchiveFiles, MF10SayThatTheyAreBehindWhileCommitsOutrunThem) {
+  source.confirmed = [] { return CommitNumber{2}; };
+  ArchiveWriter writer(directory(), source, /*file_bytes=*/100 * block_size);
+  writer.append(excerpt_after(0));
+  EXPECT_THAT(verify(), prints(HasSubstr("was behind")));
+  writer.note_caught_up();
+  EXPECT_THAT(verify(), prints(HasSubstr("was behind")));
+  writer.append(excerpt_after(1));
+  writer.note_caught_up();
+  EXPECT_THAT(verify(), prints(testing::Not(HasSubstr("was behind"))));
+}
+
 TEST_F(ArchiveFiles, ThatAreDamagedOrMissingAreNamed) {
   append(0, 20);
   const fs::path second = files().at(1);

@@ -267,6 +267,24 @@ TEST_F(Takeover, MF14LeavesOutWhatATrialRevokedUnderAnEarlierRelease) {
   expect_refusal(later, halted, earlier_archive.filename());
 }
 
+TEST_F(Takeover, MF15IsSeenByVerifyBeforeAnyStart) {
+  server.stop();
+  const std::string history = go_on_anew();
+  EXPECT_THAT(run_strake({"verify", server.folder()}), fails(halted, history));
+  EXPECT_THAT(run_strake({"verify", later.folder()}), succeeds());
+}
+
+TEST_F(Takeover, NC5ThatIsUndoneHasItsRevocationsNamedByARestore) {
+  server.stop();
+  const std::string history = go_on_anew();
+  ASSERT_THAT(revoke(later.folder(), "ann"), is_silent());
+  ASSERT_THAT(run_strake({"rekey", later.folder()}), succeeds());
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(server, halted, history));
+  ASSERT_THAT(keep_the_earlier(), succeeds());
+  EXPECT_THAT(restore(),
+              warns("undone: ann was revoked in history " + history + ", the keys were replaced"));
+}
+
 TEST_F(Takeover, MH3IsMadeByASecondRestoreThatFirstHadAnotherArchive) {
   server.stop();
   go_on_anew();

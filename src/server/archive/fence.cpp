@@ -41,7 +41,7 @@ void evict_writer(const Directory& claimed, bool for_backup) {
     try {
       if (claimed.contains(name)) step(name);
     } catch (const DiskError&) {
-      if (!for_backup || is_readable(claimed, name)) throw;
+      if (!for_backup || (!name.ends_with(".log") && is_readable(claimed, name))) throw;
     }
   };
   const auto copy = [&](const std::string& name) { replace_by_copy(claimed, name); };
@@ -73,7 +73,7 @@ Directory ArchiveFence::claim(const Directory& folder, bool for_backup) {
   for (const std::string& name : folder.list()) {
     if (name.ends_with(draft_of(".log"))) claimed.remove(name);  // From an eviction that failed.
     if (!name.starts_with(reign_prefix) || name == own_) continue;
-    if (name > own_ && !name.starts_with(own_)) {
+    if (is_later(name)) {
       throw Error(fmt::format("a later primary has {}", folder.path().string()));
     }
     must_evict_ |= !name.ends_with(left_suffix);
@@ -82,6 +82,15 @@ Directory ArchiveFence::claim(const Directory& folder, bool for_backup) {
   if (must_evict_ || has_writer(claimed)) evict_writer(claimed, for_backup);
   must_evict_ = false;
   return claimed;
+}
+
+bool ArchiveFence::is_later(const std::string& name) const {
+  return name.starts_with(reign_prefix) && name > own_ && !name.starts_with(own_);
+}
+
+bool ArchiveFence::is_deposed() const {
+  return folder_ &&
+         std::ranges::any_of(folder_->list(), std::bind_front(&ArchiveFence::is_later, this));
 }
 
 void ArchiveFence::leave() const {
@@ -95,8 +104,10 @@ bool has_writer(const Directory& folder) {
 
 void replace_by_copy(const Directory& folder, const std::string& name) {
   const PrivateFile old(folder, name, O_RDONLY);
-  replace_file(folder, name,
-               [&](const PrivateFile& copy) { copy_range(old, 0, old.size(), copy, 0); });
+  replace_file(folder, name, [&](const PrivateFile& copy) {
+    copy.let_owner_write();
+    copy_range(old, 0, old.size(), copy, 0);
+  });
 }
 
 }  // namespace strake

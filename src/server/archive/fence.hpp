@@ -18,12 +18,18 @@ class ArchiveFence {
   explicit ArchiveFence(Term term);
 
   // Gives the folder as this primary must use it. Throws if a later one has it. `for_backup` lets
-  // it leave a file that cannot be read, which the writer will then pass.
+  // it leave a file that cannot be read, or one of the log that cannot be copied. The writer will
+  // then
+  // go on in a new one.
   [[nodiscard]] Directory claim(const Directory& folder, bool for_backup = false);
+  // Whether a later primary has the folder that this one tried to claim.
+  [[nodiscard]] bool is_deposed() const;
   // Says that all this primary's writes are forced, and that it will make no more.
   void leave() const;
 
  private:
+  [[nodiscard]] bool is_later(const std::string& name) const;
+
   std::string own_;
   std::optional<Directory> folder_;  // Once it has tried to claim one.
   bool must_evict_ = false;

@@ -29,6 +29,7 @@ std::optional<CommitNumber> ArchiveSurvey::last_gap(CommitNumber from, CommitNum
     return file <= from || header(file).after.number <= from;
   };
   forced_.insert(newest);  // Its writer sees to that.
+  unread_.clear();
   CommitNumber later = newest;
   std::uint64_t unlinked_bytes = 0;
   for (const CommitNumber earlier : std::views::reverse(files)) {
@@ -103,8 +104,10 @@ bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_
   const ArchiveHeader next = header(later);
   const auto& previous = next.previous;
   const std::uint64_t size = PrivateFile(folder_, archive_file_name(earlier), O_RDONLY).size();
-  if (previous && previous->was_read() && previous->after == earlier && previous->size == size)
+  if (previous && previous->was_read() && previous->after == earlier && previous->size == size) {
+    unread_.push_back(earlier);
     return true;
+  }
 
   // It has format 1, is from another folder, or is followed by a gap. Only reading it can tell.
   if (unlinked_bytes >= most_unlinked_bytes) {

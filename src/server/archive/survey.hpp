@@ -20,6 +20,8 @@ class ArchiveSurvey {
   [[nodiscard]] std::optional<CommitNumber> last_gap(CommitNumber from, CommitNumber newest);
   // That forces the files which it relies on. After a move, earlier backups need the rest too.
   void force_all();
+  // Those that it last relied on without reading them.
+  [[nodiscard]] std::span<const CommitNumber> unread() const { return unread_; }
 
  private:
   struct Failure {
@@ -48,6 +50,7 @@ class ArchiveSurvey {
   std::map<CommitNumber, ArchiveHeader> headers_;
   std::map<std::array<std::uint64_t, 3>, bool> joints_;  // Also by its size, and the next file's.
   std::set<CommitNumber> forced_;
+  std::vector<CommitNumber> unread_;
   std::map<CommitNumber, Unreadable> failures_;  // Last, as it waits for retries that use the rest.
 };
 

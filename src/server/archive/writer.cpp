@@ -30,6 +30,22 @@ SlotFile open_end(const Directory& folder, bool for_backup) {
 
 }  // namespace
 
+bool try_to_mark_behind(const Directory& folder) {
+  try {
+    const auto read = [&] { return SlotFile::read<ArchiveEnd>(folder, archive_end_name); };
+    auto end = read();
+    if (!end || end->behind) return true;
+    SlotFile file(folder, archive_end_name, encode(*end));
+    end = read().value_or(*end);  // A writer may have gone on until the lock was free.
+    end->behind = true;
+    file.write(encode(*end), /*with_twin=*/true);
+    file.force();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 std::optional<Accounts> accounts_after(CommitNumber commit, std::optional<Accounts> accounts,
                                        const LogExcerpt& excerpt) {
   for (const AccountRecord& record : excerpt.account_records) {
@@ -508,6 +524,7 @@ void ArchiveWriter::note_end() {
   end_.file_size = file_->end().offset;
   end_.forced = file_->forced();
   end_.lags = source_.replicated;
+  end_.behind |= lacks_confirmed();
   // While it writes again what was lost, a restore must still be told of the rest.
   if (*through_ >= end_.through.number) end_.through = id_of(*through_);
   if (accounts_.revision > end_.accounts.revision) end_.accounts = accounts_;

@@ -20,7 +20,12 @@ struct ArchiveSource {
   std::function<void(const LogExcerpt::Entry&, const std::function<void(const GroupBytes&)>&)>
       read_before;
   bool replicated = false;  // So the end may lag. See ArchiveEnd::lags.
+  // The last commit that has stopped waiting for the archive.
+  std::function<CommitNumber()> confirmed = [] { return CommitNumber{0}; };
 };
+
+// Sets ArchiveEnd::behind for a server that has no writer. It needs no room. Says whether it could.
+[[nodiscard]] bool try_to_mark_behind(const Directory& folder);
 
 // Carries `accounts` through the excerpt, as far as the last change before the commit that follows
 // `commit`.
@@ -55,7 +60,7 @@ class ArchiveWriter {
   void close();
   // These set and clear ArchiveEnd::behind. The first is for after a failure, and does not throw.
   void try_to_note_behind();
-  void note_caught_up() { note_behind(false); }
+  void note_caught_up() { note_behind(lacks_confirmed()); }
 
   [[nodiscard]] const Directory& folder() const { return folder_; }
   // The newest commit that it has, unless it is empty.
@@ -94,6 +99,7 @@ class ArchiveWriter {
   void pad();
   void force_file();
   void require_in_place() const;
+  [[nodiscard]] bool lacks_confirmed() const { return through_ < source_.confirmed(); }
   void note_behind(bool behind);
   void note_resumed();
   void note_end();

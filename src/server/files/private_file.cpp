@@ -163,6 +163,14 @@ void PrivateFile::copy_access(const Directory& folder, const std::string& name) 
   }
 }
 
+void PrivateFile::let_owner_write() const {
+  struct stat status{};
+  require(fstat(descriptor_.get(), &status) == 0, "examine");
+  if ((status.st_mode & S_IWUSR) != 0) return;
+  require(fchmod(descriptor_.get(), (status.st_mode & ACCESSPERMS) | S_IWUSR) == 0,
+          "set the mode of");
+}
+
 void PrivateFile::require(bool succeeded, std::string_view action) const {
   if (!succeeded) throw_disk_error(action, path_);
 }

@@ -54,6 +54,7 @@ class PrivateFile {
   [[nodiscard]] bool is_at(const Directory& folder) const;
   // Takes the owner, group and mode of the folder's file `name`, if there is one.
   void copy_access(const Directory& folder, const std::string& name) const;
+  void let_owner_write() const;
 
  private:
   void require(bool succeeded, std::string_view action) const;

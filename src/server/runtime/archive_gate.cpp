@@ -158,6 +158,11 @@ bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
   return !closed_;
 }
 
+CommitNumber ArchiveGate::last_let_through() {
+  const MutexLock lock(mutex_);
+  return let_through_;
+}
+
 std::uint64_t ArchiveGate::announced() {
   const MutexLock lock(mutex_);
   return announced_;

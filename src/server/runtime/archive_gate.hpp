@@ -56,6 +56,7 @@ class ArchiveGate final : public storage::LogTail::Listener {
   // The rest is for the archiver. This waits for `rest` to pass, a backup, close() or, if it is
   // `eager`, a commit or a change. Says whether to go on.
   [[nodiscard]] bool wait_for_work(Duration rest, bool eager);
+  [[nodiscard]] CommitNumber last_let_through();
   // How many backups have been announced.
   [[nodiscard]] std::uint64_t announced();
   // That many need wait no longer.

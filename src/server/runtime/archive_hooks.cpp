@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/link.hpp"
+#include "net/threads.hpp"
 #include "runtime/archiver.hpp"
 
 namespace strake::server {
@@ -43,6 +44,21 @@ std::optional<std::string> lack_of_archive(ArchiveGate& gate, const Folder& fold
       link_path(folder.directory()).string());
 }
 
+void note_run_without_archive(const Folder& folder, std::uint64_t history) {
+  const ArchiveLink link = read_link(folder.directory());
+  if (!link.is_own || link.archive.empty()) return;
+  const auto task = std::make_shared<std::packaged_task<void()>>([link, history] {
+    const Directory archived(link.archive / history_folder_name(history));
+    constexpr int most_tries = 5;  // The last primary may be leaving.
+    for (int tries = 1; !try_to_mark_behind(archived) && tries < most_tries; ++tries) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+  });
+  const auto done = task->get_future();
+  auto thread = net::start_thread("strake-archive", [task] { (*task)(); });
+  if (done.wait_for(ArchiveGate::longest_wait) != std::future_status::ready) thread.detach();
+}
+
 StoreOptions with_log_kept_for_archive(const Folder& folder, StoreOptions options) {
   if (may_have_archive(folder)) options.kept_log_bytes = std::numeric_limits<std::uint64_t>::max();
   return options;
@@ -68,7 +84,12 @@ void catch_up_archive(const Folder& folder, Store& store, const OnUnarchived& on
   const std::uint64_t revision = mark_of(store.accounts()).revision;
   while (const auto why = gate.let_change_through(revision)) {
     if (!gate.is_stuck()) continue;
-    return on_unarchived(alarm.sounded() ? *why + ", so this is an old disk" : *why);
+    if (!alarm.sounded()) return on_unarchived(*why);
+    try {
+      folder.mark_behind(*why);   // More changes would hide it from a start without the archive.
+    } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the warning says more.
+    }
+    return on_unarchived(*why + ", so this is an old disk");
   }
 }
 

@@ -17,6 +17,9 @@ void note_archive(const Folder& folder, const std::filesystem::path& archive,
 [[nodiscard]] bool surely_has_archive(const Folder& folder);
 // The problem of a server that was not given the archive which its folder has.
 [[nodiscard]] std::optional<std::string> lack_of_archive(ArchiveGate& gate, const Folder& folder);
+// For such a server: lets a restore know, unless another server is writing the archive. It waits
+// only a moment for that.
+void note_run_without_archive(const Folder& folder, std::uint64_t history);
 
 // For a command that opens the store, so that it lets no log go that the archive lacks.
 [[nodiscard]] StoreOptions with_log_kept_for_archive(const Folder& folder, StoreOptions options);

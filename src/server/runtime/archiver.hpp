@@ -3,6 +3,7 @@
 
 #include "archive/fence.hpp"
 #include "archive/passed_files.hpp"
+#include "archive/scrub.hpp"
 #include "archive/state.hpp"
 #include "archive/survey.hpp"
 #include "archive/writer.hpp"
@@ -48,6 +49,7 @@ class Archiver {
   void load_state();
   [[nodiscard]] bool try_to_load_state();
   void open();
+  void open_writer(const Directory& folder);
   [[nodiscard]] Directory take_over(const Directory& folder);
   void make_up_for_earlier_releases(const Directory& folder);
   void need_all_of(const Directory& folder);
@@ -78,6 +80,7 @@ class Archiver {
   std::optional<PrivateFile> attendance_;  // Since it took the archive over.
   std::optional<ArchiveWriter> writer_;
   std::optional<ArchiveSurvey> survey_;
+  ArchiveScrub scrub_;
   PassedFileWatch passed_{setup_.slow_work};
   std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
   std::optional<LogExcerpt> unwritten_;

@@ -11,6 +11,7 @@
 #include "folder/member_file.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
+#include "runtime/archive_hooks.hpp"
 #include "runtime/archive_wait.hpp"
 #include "runtime/archive_watch.hpp"
 #include "runtime/archiver.hpp"
@@ -185,6 +186,8 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
     std::optional<ArchiverThread> archiver;
     if (options.archive) {
       archiver.emplace(*options.archive, folder, store, server_health.archive(), alarm);
+    } else {
+      note_run_without_archive(folder, store.history());
     }
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();

@@ -90,6 +90,7 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
       known_(digests_in(accounts_)),
       doubts_(std::move(doubts)) {
   std::vector<Span> spans;
+  std::vector<Span> given_up;
   const auto doubting = [&](const auto& look) {
     try {
       look();
@@ -103,10 +104,10 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
       doubting([&] {
         const auto other = ArchiveReader::open(archive, history);
         auto span = other ? look_at(*other) : std::nullopt;
-        if (span &&
-            !was_given_up(Directory(archive), Pedigree::of(history, span->newest), own.history())) {
-          spans.push_back(*std::move(span));
-        }
+        if (!span) return;
+        const Pedigree later = Pedigree::of(history, span->newest);
+        (was_given_up(Directory(archive), later, own.history()) ? given_up : spans)
+            .push_back(*std::move(span));
       });
     }
   });
@@ -129,6 +130,7 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
     note_absences(span);
     keep_urls(span);
   }
+  for (const Span& span : given_up) note_given_up(span);
   note_predecessor(own.history());
 }
 
@@ -172,12 +174,28 @@ std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& oth
   return Span{first.value_or(*newest), *newest, " in history " + name};
 }
 
-void LaterChanges::keep_revocations(const Span& span) {
-  // No salt or key comes back, so the two ends of a span tell all that was ended within it.
-  std::set<std::uint64_t> ended = digests_in(span.first);
-  ended.insert(span.newest.server.ended.begin(), span.newest.server.ended.end());
-  for (const std::uint64_t digest : digests_in(span.newest)) ended.erase(digest);
+// No salt or key comes back, so its two ends tell.
+std::set<std::uint64_t> LaterChanges::Span::ended() const {
+  std::set<std::uint64_t> all = digests_in(first);
+  all.insert(newest.server.ended.begin(), newest.server.ended.end());
+  for (const std::uint64_t digest : digests_in(newest)) all.erase(digest);
+  return all;
+}
 
+// The database went on without them, and so does a restore.
+void LaterChanges::note_given_up(const Span& span) {
+  const std::set<std::uint64_t> ended = span.ended();
+  for (const auto& [name, account] : accounts_.by_name) {
+    if (!ended.contains(digest_of(account.salt))) continue;
+    undone_.push_back(fmt::format("{} was revoked{}", name, span.where));
+  }
+  if (ended.contains(digest_of(accounts_.server.tls))) {
+    undone_.push_back(fmt::format("the keys were replaced{}", span.where));
+  }
+}
+
+void LaterChanges::keep_revocations(const Span& span) {
+  const std::set<std::uint64_t> ended = span.ended();
   std::erase_if(accounts_.by_name, [&](const auto& entry) {
     const auto& [name, account] = entry;
     if (!ended.contains(digest_of(account.salt))) return false;

@@ -29,10 +29,14 @@ class LaterChanges {
     Accounts first;
     Accounts newest;
     std::string where;  // For messages.
+
+    // Digests of the salts and keys that were revoked or replaced within it.
+    [[nodiscard]] std::set<std::uint64_t> ended() const;
   };
 
   [[nodiscard]] std::optional<Span> look_at(const ArchiveReader& other);
   void note_predecessor(std::uint64_t history);
+  void note_given_up(const Span& span);
   void keep_revocations(const Span& span);
   void keep_urls(const Span& span);
   void note_additions(const Span& span);

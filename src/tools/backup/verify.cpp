@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "archive/link.hpp"
 #include "archive/succession.hpp"
 #include "backup/dating.hpp"
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
 #include "folder/member_file.hpp"
 #include "store/posix_disk.hpp"
+#include "store/state/root.hpp"
 
 namespace strake::backup {
 namespace {
@@ -53,6 +55,17 @@ std::string verify_archive(const fs::path& path, std::uint64_t history,
                      after, through, behind ? fmt::format("{}\n", ArchiveEnd::behind_notice) : "");
 }
 
+void require_not_replaced(const Folder& folder, std::uint64_t history) {
+  const fs::path archive = read_link(folder.directory()).archive;
+  try {
+    if (!archive.empty()) require_still_live(Directory(archive), history);
+  } catch (const Superseded& proof) {
+    throw Halted(fmt::format("{}, so {} is an old disk, which `strake serve` refuses", proof.what(),
+                             folder.path().string()));
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): a server would wait for it.
+  }
+}
+
 std::string verify_database(const fs::path& path, const OnProgress& progress) {
   const Folder folder(path);
   if (folder.announced()) {
@@ -64,6 +77,7 @@ std::string verify_database(const fs::path& path, const OnProgress& progress) {
   PosixDisk disk(folder.directory(), PosixDisk::Access::read);
   const CommitNumber last = Store::verify(disk, progress, threads);
   folder.require_current();
+  require_not_replaced(folder, storage::read_root(disk).identity.history);
   MemberFile::require_no_loss(folder.directory());
   return fmt::format("ok: a database at commit {}\n", last);
 }

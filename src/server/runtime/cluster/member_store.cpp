@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/threads.hpp"
+#include "runtime/archive_hooks.hpp"
 #include "runtime/sizing.hpp"
 
 namespace strake::server {
@@ -62,6 +63,8 @@ void MemberStore::serve(PrimaryLease& primary_lease) {
   if (resources_.options.archive) {
     archiving_ = std::make_shared<Archiving>(resources_, store_, primary_lease, server_health_);
     if (archiving_->alarm.sounded()) return;
+  } else {
+    note_run_without_archive(resources_.folder, store_.history());
   }
   core::Settings settings = core_settings(resources_.folder.keys(), resources_.options.store);
   settings.old_leases_ended = true;
