@@ -1,9 +1,10 @@
-"""An archive's disk needs no room to change hands."""
+"""Takeovers of an archive that is full, takes no flush, or is another user's."""
 
+import os
 from pathlib import Path
 
 import harness
-from harness import Server, cli, succeed
+from harness import HANG_TIME, Fault, Server, background, cli, skip_without, succeed, within
 
 OLD_DISK = 19
 
@@ -29,3 +30,32 @@ def test_mf16_it_is_taken_over_and_back():
     expect_refusal("later")
     server.folder = earlier
     server.start()
+
+
+def test_nf1_one_that_is_recorded_needs_no_flush_at_later_starts():
+    fault = Fault("no-room-to-force", "/archive/")
+    server = Server("--archive", Path("archive").resolve(), launcher=fault.launcher)
+    server.stop()
+    succeed(cli("adopt", server.folder, "--new-history"))
+    server.start()
+    server.stop()
+    fault.begin()
+    server.start()
+
+
+def test_nf6_none_is_made_from_a_history_that_cannot_be_read():
+    Path("probe").touch()
+    skip_without(harness.attempt("chown", "65534", "probe").returncode == 0, "a second user")
+    server = Server("--archive", Path("archive").resolve())
+    succeed(server.cli("backup", "backup"))
+    succeed(cli("restore", "backup", "trial", *server.flags))
+    [history] = Path("archive").iterdir()
+    os.chown(history, 65534, -1)
+    trial = Server()
+    trial.stop()
+    trial.folder, trial.flags = Path("trial").resolve(), server.flags
+    trial.launcher = ("setpriv", "--bounding-set", "-dac_override,-dac_read_search")
+    background(trial.start)
+    assert within(HANG_TIME, lambda: "nobody is served" in trial.log()), trial.log()
+    trial.kill()
+    assert not list(Path("archive").glob("*/*-replaced-by-*"))

@@ -69,6 +69,9 @@ class Takeover : public FaultyArchive {
     fs::remove_all(later.folder());
     restore_later();
     std::string history = serve_later();
+    EXPECT_TRUE(eventually([&] {
+      return exists(archive / history / "generation") || exists(target / history / "generation");
+    }));
     later.stop();
     return history;
   }
@@ -301,7 +304,33 @@ TEST_F(Takeover, IsNotMadeByTheFirstOfTwoRestoresAtTheArchiveOfTheSecond) {
   fs::remove_all(server.folder());
   fs::rename(later.folder(), server.folder());
   for (ServerProcess* each : {&server, &later}) each->set_flags({"--archive", target});
-  expect_refusal(server, halted, "went on as history " + go_on_anew());
+  const std::string newest = go_on_anew();
+  expect_refusal(server, halted, "went on as history " + newest);
+  for (const char* mark : {"superseded", "behind"}) ASSERT_TRUE(fs::remove(server.folder() / mark));
+  fs::remove(target / newest / "generation");  // As release 0.3 left it (NF3).
+  expect_refusal(server, halted, "went on as history " + newest);
+}
+
+TEST_F(Takeover, NF2IsMadeByARestoreThatWasNeverServedThoughALaterOneWas) {
+  server.stop();
+  fs::remove_all(server.folder());
+  restore_later();
+  fs::rename(later.folder(), server.folder());
+  go_on_anew();
+  EXPECT_NO_THROW(server.start());
+}
+
+TEST_F(Takeover, NF4ByATrialOfAnEarlierHistoryCanBeGivenUp) {
+  server.stop();
+  go_on_anew();
+  fs::remove_all(server.folder());
+  fs::rename(later.folder(), server.folder());
+  const std::string trial = go_on_anew();
+  ASSERT_THAT(revoke(later.folder(), "ann"), is_silent());
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(server, halted, trial));
+  ASSERT_THAT(keep_the_earlier(), succeeds());
+  EXPECT_THAT(restore(), warns(trial));
+  EXPECT_EQ(accounts_in(target), "admin ann");
 }
 
 TEST_F(Takeover, MH4IsMadeByATrialWhoseFilesWereMovedIn) {
@@ -324,6 +353,7 @@ TEST_F(Takeover, MH5OutlastsThePruningOfAReplacedHistory) {
   const std::string newest = go_on_anew();
   fs::remove_all(archive / pruned);
   EXPECT_THAT(run_strake({"verify", archive}), succeeds());
+  EXPECT_THAT(restore(), warns(pruned + ", of which this archive has nothing")) << "NF10";
   fs::create_directory(archive / pruned);
   expect_refusal(server, halted, "went on as history " + newest);
 }

@@ -16,15 +16,6 @@ std::optional<ArchiveState> readable_state(const Directory& database) {
   return SlotFile::read<ArchiveState>(database, ArchiveState::file_name, &unreadable);
 }
 
-// Of any history, or of none if it cannot be read.
-ArchiveState whatever_state(const Directory& database) {
-  try {
-    return readable_state(database).value_or(ArchiveState{});
-  } catch (const Error&) {
-    return {};
-  }
-}
-
 }  // namespace
 
 ArchiveState ArchiveState::read(const Directory& database, std::uint64_t history) {
@@ -50,12 +41,16 @@ void ArchiveState::check(const Directory& database) {
 
 bool ArchiveState::is_in(const Directory& database) { return database.contains(file_name); }
 
-std::uint64_t ArchiveState::history_in(const Directory& database) {
-  return whatever_state(database).history;
+ArchiveState ArchiveState::whatever_in(const Directory& database) {
+  try {
+    return readable_state(database).value_or(ArchiveState{});
+  } catch (const Error&) {
+    return {};
+  }
 }
 
 std::uint64_t ArchiveState::revision_in(const Directory& database) {
-  return whatever_state(database).revision;
+  return whatever_in(database).revision;
 }
 
 std::uint64_t ArchiveState::place_of(const std::filesystem::path& archive) {

@@ -39,8 +39,9 @@ struct ArchiveState {
   static void check(const Directory& database);
   // Whether a server of this release has recorded an archive, of any history.
   [[nodiscard]] static bool is_in(const Directory& database);
-  // Both are zero if there is no state, or it cannot be read.
-  [[nodiscard]] static std::uint64_t history_in(const Directory& database);
+  // Of any history, or of none if it cannot be read.
+  [[nodiscard]] static ArchiveState whatever_in(const Directory& database);
+  // Zero if there is no state, or it cannot be read.
   [[nodiscard]] static std::uint64_t revision_in(const Directory& database);
   // Follows no link, as a link to an empty disk is the same place.
   [[nodiscard]] static std::uint64_t place_of(const std::filesystem::path& archive);

@@ -14,6 +14,8 @@ namespace {
 
 // Empty. Servers share its lock, and a takeover has that alone.
 constexpr const char* attendance_file = ".serving";
+// Empty. An operator has preferred a history that this one had replaced.
+constexpr const char* given_up_file = "given-up";
 
 // An empty file, so that it needs no room. The folders of both histories have it, since either may
 // be pruned or left out of a copy.
@@ -69,6 +71,11 @@ std::optional<std::uint64_t> successor_of(const Replacements& records, std::uint
   return found;
 }
 
+void make_empty_file(const Directory& folder, const std::string& name) {
+  PrivateFile(folder, name, O_WRONLY | O_CREAT).force();
+  folder.force();
+}
+
 // One of its two copies is enough.
 void write_record(const Directory& archive, const Replacement& record) {
   std::optional<std::string> failure;
@@ -77,10 +84,7 @@ void write_record(const Directory& archive, const Replacement& record) {
     try {
       const auto folder = folder_of(archive, history);
       if (!folder) continue;
-      if (!folder->contains(record.name())) {
-        PrivateFile(*folder, record.name(), O_WRONLY | O_CREAT).force();
-      }
-      folder->force();
+      make_empty_file(*folder, record.name());
       written = true;
     } catch (const DiskError& error) {
       failure = error.what();
@@ -174,6 +178,12 @@ void require_unattended(const Directory& archive, std::uint64_t history) {
   }
 }
 
+// For two that have never shared an archive, and so have no record. Doubt counts against `own`.
+bool may_have_replaced(const Pedigree& rival, const Pedigree& own) {
+  const bool is_older = rival.generation != 0 && rival.generation < own.generation;
+  return descends_from(rival, own.history) || (own.was_archived && !is_older);
+}
+
 // Gives its kin.
 std::set<std::uint64_t> check_takeover(const Directory& archive, const Replacements& records,
                                        const Pedigree& own) {
@@ -185,12 +195,11 @@ std::set<std::uint64_t> check_takeover(const Directory& archive, const Replaceme
   std::set<std::uint64_t> kin = kin_of(archive, records, own);
   for (const std::uint64_t history : kin) {
     if (successor_of(records, history)) continue;
-    // Two that have never shared an archive have no record, so the one that began later counts.
-    if (is_new && !descends_from(own, history)) {
-      const Pedigree rival = pedigree_in(archive, history);
-      if (descends_from(rival, own.history) || rival.generation > own.generation) {
-        throw Superseded(archive, own.history, history);
-      }
+    if (is_new)
+      std::ignore = records_of(archive, history);  // One that it cannot read may be running.
+    if (is_new && !descends_from(own, history) &&
+        may_have_replaced(pedigree_in(archive, history), own)) {
+      throw Superseded(archive, own.history, history);
     }
     require_unattended(archive, history);
   }
@@ -215,7 +224,8 @@ std::optional<PrivateFile> shut_out(const Directory& archive, const Replacement&
 }
 
 std::optional<PrivateFile> replace_all(const Directory& archive, const Replacements& records,
-                                       const std::set<std::uint64_t>& kin, std::uint64_t own) {
+                                       std::set<std::uint64_t> kin, std::uint64_t own) {
+  std::erase_if(kin, [&](std::uint64_t history) { return records.contains({history, own}); });
   if (kin.empty()) return std::nullopt;
   std::vector<std::optional<PrivateFile>> locks;
   for (const std::uint64_t history : kin) {
@@ -284,24 +294,31 @@ std::optional<PrivateFile> take_archive_over(const Directory& archive, const Ped
 void take_archive_back(const Directory& archive, const Pedigree& own) {
   const Replacements records = all_records(archive, own.history);
   const auto attendance = replace_all(archive, records, kin_of(archive, records, own), own.history);
+  const auto remove = [&](std::uint64_t history, const std::string& name) {
+    const auto folder = folder_of(archive, history);
+    if (folder && folder->remove(name)) folder->force();
+  };
+  remove(own.history, given_up_file);
   for (const Replacement& record : records) {
     if (record.history != own.history) continue;
-    for (const std::uint64_t history : {record.history, record.successor}) {
-      const auto folder = folder_of(archive, history);
-      if (folder && folder->remove(record.name())) folder->force();
-    }
+    if (const auto later = folder_of(archive, record.successor))
+      make_empty_file(*later, given_up_file);
+    remove(record.history, record.name());
+    remove(record.successor, record.name());
   }
 }
 
-std::optional<std::uint64_t> missing_successor_of(const Directory& archive, std::uint64_t history) {
-  const Replacements records = records_of(archive, history);
-  const bool has_one = std::ranges::any_of(records, [&](const Replacement& record) {
-    return record.history == history && folder_of(archive, record.successor);
-  });
-  return has_one ? std::nullopt : successor_of(records, history);
+std::vector<std::uint64_t> successors_of(const Directory& archive, std::uint64_t history) {
+  std::vector<std::uint64_t> successors;
+  for (const Replacement& record : records_of(archive, history)) {
+    if (record.history == history) successors.push_back(record.successor);
+  }
+  return successors;
 }
 
 bool was_given_up(const Directory& archive, const Pedigree& later, std::uint64_t earlier) {
+  const auto folder = folder_of(archive, later.history);
+  if (folder && folder->contains(given_up_file)) return true;
   return std::ranges::any_of(all_records(archive, earlier), [&](const Replacement& record) {
     return record.history == later.history &&
            (record.successor == earlier || descends_from(later, record.successor));

@@ -17,7 +17,8 @@ struct Pedigree {
   std::uint64_t history = 0;
   std::string origin;  // Empty if it is unknown.
   std::vector<std::uint64_t> ancestors;
-  std::uint64_t generation = 0;
+  std::uint64_t generation = 0;  // Zero if it is unknown.
+  bool was_archived = false;     // Some archive has had files of this history.
 
   [[nodiscard]] static Pedigree of(std::uint64_t history, const std::optional<Accounts>& accounts);
 };
@@ -40,15 +41,17 @@ class Superseded : public Error {
 void require_live(const Directory& archive, const Pedigree& own);
 // For one that has passed that check. It reads only its own folder.
 void require_still_live(const Directory& archive, std::uint64_t history);
-// As require_live(), and then replaces the others. The result attends this one, if there are any.
+// As require_live(), and then replaces the others. It writes nothing if that is already recorded.
+// Otherwise the result attends this one.
 [[nodiscard]] std::optional<PrivateFile> take_archive_over(const Directory& archive,
                                                            const Pedigree& own);
 // The same on an operator's word, for a history that was replaced.
 void take_archive_back(const Directory& archive, const Pedigree& own);
-// One that replaced the history, if the archive has a folder of none that did.
-[[nodiscard]] std::optional<std::uint64_t> missing_successor_of(const Directory& archive,
-                                                                std::uint64_t history);
-// Whether the database went back from the `later` history to an ancestor, or to `earlier`.
+// Those that replaced the history, as its own folder has it.
+[[nodiscard]] std::vector<std::uint64_t> successors_of(const Directory& archive,
+                                                       std::uint64_t history);
+// Whether the database went back from the `later` history: on an operator's word, to an ancestor,
+// or to `earlier`.
 [[nodiscard]] bool was_given_up(const Directory& archive, const Pedigree& later,
                                 std::uint64_t earlier);
 

@@ -32,7 +32,9 @@ void raise_generation(const Directory& folder, std::uint64_t generation) {
 Pedigree pedigree_of(const Directory& database, std::uint64_t history,
                      const std::optional<Accounts>& accounts) {
   Pedigree pedigree = Pedigree::of(history, accounts);
-  pedigree.ancestors.push_back(ArchiveState::history_in(database));
+  const ArchiveState state = ArchiveState::whatever_in(database);
+  pedigree.ancestors.push_back(state.history);
+  pedigree.was_archived = state.history == history && state.has_had_files();
   pedigree.generation = generation_of(database);
   return pedigree;
 }

@@ -94,7 +94,9 @@ class ArchiveInquiry {
     } catch (const DiskError&) {
       return;  // It is not needed, and the archiver reports it.
     }
-    std::ignore = take_archive_over(*archive, pedigree_);
+    // One that has files there leaves it to the archiver, so that a failed disk keeps nobody out.
+    const auto own = archive->find_child(history_folder_name(state_.history));
+    if (!own || archived_files(*own).empty()) std::ignore = take_archive_over(*archive, pedigree_);
   }
 
   // Whether it is known to have files.

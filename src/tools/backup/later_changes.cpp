@@ -112,11 +112,12 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
     }
   });
   doubting([&] {
-    if (const auto later = missing_successor_of(Directory(archive), own.history())) {
+    for (const std::uint64_t later : successors_of(Directory(archive), own.history())) {
+      if (exists(archive / history_folder_name(later))) continue;
       histories_.push_back(fmt::format(
           "the database went on as history {}, of which this archive has nothing. This restore "
           "lacks its commits, and its changes to the accounts",
-          history_folder_name(*later)));
+          history_folder_name(later)));
     }
   });
   // In order, since each may have replaced the keys that the one before it made.

@@ -43,10 +43,13 @@ std::string verify_archive(const fs::path& path, std::uint64_t history,
         "{} has no files. Use a whole copy, or remove that folder if it has been pruned",
         folder.string()));
   }
-  if (const auto later = missing_successor_of(Directory(path), history)) {
+  // One that was itself replaced may have been pruned.
+  const std::vector<std::uint64_t> later = successors_of(Directory(path), history);
+  const auto is_here = [&](std::uint64_t one) { return exists(path / history_folder_name(one)); };
+  if (!later.empty() && std::ranges::none_of(later, is_here)) {
     throw Corrupt(
         fmt::format("{} is missing, though the database went on as that history. Use a whole copy",
-                    (path / history_folder_name(*later)).string()));
+                    (path / history_folder_name(later.front())).string()));
   }
   if (!archive) return {};
   const auto [after, through] = archive->verify(progress);
