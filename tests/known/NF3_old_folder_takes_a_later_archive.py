@@ -1,5 +1,6 @@
-"""A discarded folder is refused at the archive that release 0.3 gave the later history."""
+"""A discarded folder is refused at the archive of a later history, whatever its generation."""
 
+import time
 from pathlib import Path
 
 from harness import succeed
@@ -13,6 +14,5 @@ def test_after_a_second_restore():
     serve_instead(server, "second", "--archive", Path("fresh").resolve())
     put(server, "newest")
     server.stop()
-    for file in Path("fresh").glob("*/generation"):  # Release 0.3 wrote none.
-        file.unlink()
+    Path("new/generation").write_text(f"{time.time_ns() // 10**6}\n")  # As `cluster dissolve` does.
     assert not starts_on(server, "new", *server.flags), "the discarded history is served"
