@@ -17,6 +17,7 @@ Unless a row says otherwise, its checker was a model that wrote neither the test
 | `Takeover.*` | It looks for "not the newest" again, and has a restore with no commits. Only that much was read |
 | `test_signals.py` | It now asks for the `OutcomeUnknown` that MD5 did. Read, and not run |
 | The sealed archive file (KF2) | `ArchiveFailures.KF2*` is new. It fails with the bug's own message if the end is not forced before a seal |
+| Splits stay out of the backlog (KF2) | `FreshWork.KF2*` is new, and fails without that rule. It tests which messages may wait, and not a crowded server |
 | KF2's insert, resent commit and crash while connecting | Their fixers added `K2AtFullSize.*`, `StoreFollowing.KF2*` and `Machine.tick_at_start`, and saw each fail. The checker did not repeat that |
 
 ## Strict forms that are expected to fail
@@ -57,6 +58,7 @@ No limit was changed.
 | `backup_outrun` (KF6) | With only the server shaken it ran out of its 50 s. With all else shaken it passed in 19 s. A backup's reads give way while the cleaner is behind, which would explain that, but this was not confirmed |
 | `slow_reads.h2*`, `slow_archive` (KF6) | Each passed one run with stalls of 500 ms. The second had failed only with stalls as long as its bound of 1.5 s |
 | `memory.dropped_files` (KF6) | With the server shaken it passed in 218 s. What had failed was its time, for 32,000 files, and not its bound on memory |
+| The cluster's tests (KF3) | Their fixer saw all but `released` pass once with stalls of 500 ms. Nobody else has checked that, they were not run under ThreadSanitizer, and CI still gives them an idle machine |
 | The counts (KF11) | In the simulator, 150 ms more for each message gave `tangle` 8.9 KB, where the busy host had given 8.4 and 10.4. Arrivals 50 times slower, or a server that takes 30 ms to change threads, did not. So longer transactions explain that excess. None of these raised the round trips of `keys` or of binds, which stay untraced |
 | `j2_hot_queue` (KF12) | 23 edits a second, 40 ms away, keep one object 92% busy, so 4 ms more for each is overload. It held in one run, with 71 of 1,367 still queued |
 | `AServerThatNeverAnswers*` (KF12) | It passed 12 shaken runs. The cause of its one failure is unknown |

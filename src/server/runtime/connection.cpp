@@ -31,23 +31,6 @@ bool gives_way(const protocol::ClientMessage& message) {
           std::ranges::count_if(fetch->pages, is_cold) > most_cold_pages_in_front);
 }
 
-// In a crowd these give way too. So the backlog holds no locks, and what has begun takes no longer
-// than at other times.
-bool begins_work(const protocol::ClientMessage& message) {
-  const protocol::Disclosure& news = message.disclosure;
-  return std::holds_alternative<protocol::Fetch>(message.request) &&
-         (news.begun.empty() ? !news.anchored.empty() : news.begun.front().retries == 0);
-}
-
-// Keeps the keys of the housekeeping that is under way once the message has been taken.
-void note_housekeeping(const protocol::ClientMessage& message, HashSet<protocol::Key>& keys) {
-  for (const protocol::Begin& begin : message.disclosure.begun) {
-    if (begin.yields) keys.insert(begin.key);
-  }
-  if (const auto* commit = std::get_if<protocol::Commit>(&message.request)) keys.erase(commit->key);
-  for (const protocol::Key key : message.disclosure.ended) keys.erase(key);
-}
-
 }  // namespace
 
 Connection::Connection(std::uint64_t id, IncomingClient incoming_client, ServiceHost& host)
@@ -208,9 +191,7 @@ void Connection::read(Reasons reasons) {
 void Connection::serve_messages(bool behind, bool crowded) {
   for (std::size_t served = 0; !ending_ && has_next() && host_.may_serve(); ++served) {
     if (!host_.service_.is_ready_for(*session_)) return;
-    // A split that waited in the backlog would let its leaf swell, and so slow everyone further.
-    note_housekeeping(*next_, housekeeping_);
-    const bool fresh = crowded && housekeeping_.empty() && begins_work(*next_);
+    const bool fresh = fresh_work_.includes(*next_) && crowded;
     const bool long_one = fresh || gives_way(*next_);
     if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
       return postpone_reading(fresh ? Work::fresh : Work::begun);

@@ -3,6 +3,7 @@
 
 #include "base/latch.hpp"
 #include "net/intake.hpp"
+#include "runtime/fresh_work.hpp"
 #include "runtime/incoming_client.hpp"
 #include "runtime/message_pool.hpp"
 #include "runtime/queue_guard.hpp"
@@ -77,9 +78,9 @@ class Connection final : public Task, public serving::Transport {
   bool hung_up_ = false;
   bool recalled_ = false;
   bool said_goodbye_ = false;
-  bool disconnected_ = false;            // Only what waits in `intake_` is left.
-  bool postponed_ = false;               // It reads no more until its turn behind the others.
-  HashSet<protocol::Key> housekeeping_;  // Open updates that yield, such as a split.
+  bool disconnected_ = false;  // Only what waits in `intake_` is left.
+  bool postponed_ = false;     // It reads no more until its turn behind the others.
+  FreshWork fresh_work_;
 
   std::atomic<bool> ousted_ = false;     // By the pool.
   std::atomic<bool> ending_ = false;     // Changes under the latch.
