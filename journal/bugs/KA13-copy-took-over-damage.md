@@ -21,7 +21,7 @@ copy goes ahead, if its receiver has no store or has said that it lacks each dam
 Damaged receipts that nobody has are still copied: they hold no object, and no command gives them up.
 
 **KD13** asked whether a copy ends under faults. `WholeCopy.KD13*` restarts its sender three times and loses pieces, and it does.
-It still begins again with each new sender, since members fold their pages apart. The test's first form lost every seventh piece sent, which can be the same piece for ever.
+It still begins again with each new sender, since members fold their pages apart. The test's first form lost every seventh piece sent, which can be the same piece for ever. It now loses one in seven at random.
 
 **Caused by this fix,** and found by a model's independent test of it: a page that only a revision had lost kept every joiner out (NE3), and `cluster start` gave up
 while a receiver read its copy (NE12). The first now holds up only a receiver that may have that page (`Cluster.growth.a_joiner_does_not_wait*`). For the second the

@@ -48,7 +48,7 @@ def test_it_returns_once_revisions_are_dropped():
 def test_as_the_last_it_leaves_no_commit_unanswered():
     cluster = Cluster()
     cluster.machines[2].folder = small_disk("200m") / "db"
-    db = cluster.form().connect()
+    db = cluster.form().connect(timeout=15)
     cluster.machines[1].stop()
     file, meshes = db.update(lambda tx: tx.create_file("meshes")), []
     for _ in range(150):

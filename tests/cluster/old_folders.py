@@ -241,9 +241,6 @@ def test_three_go_on_after_a_power_cut_that_emptied_one():
     lost.empty()
     for machine in survivors:
         machine.start()
-    refusal = cluster.cli("cluster", "replace", lost.name, lost.folder, "--address", lost.address)
-    assert "cluster vouch" in refusal.stderr
-    cluster.vouch()
     lost.enter("replace", lost.name, url=cluster.url)
     lost.start()
     assert cluster.get("part") == "saved"

@@ -5,7 +5,7 @@ import re
 
 from machines import Cluster
 
-from harness import HANG_TIME, cli, make_objects, skip_without, succeed, within
+from harness import HANG_TIME, cli, make_objects, succeed, within
 from operating import flip
 
 
@@ -45,6 +45,7 @@ def stop_with_rot(cluster, *others):
     segment = min(last.folder.glob("log/segment-*"))
     seen = re.finditer(b"the keel", segment.read_bytes())
     flip(segment, *[found.start() for found in seen][::100])
+    assert "log/segment" in cli("verify", last.folder).stderr
     return last
 
 
@@ -60,7 +61,6 @@ def test_that_a_start_has_cut_off_is_not_forgotten():
     cluster = Cluster()
     cluster.begin()
     last = stop_with_rot(cluster)
-    skip_without(cli("verify", last.folder).returncode, "rot that no checkpoint has passed")
     last.start()
     assert within(HANG_TIME, lambda: last.log().count("recovered to commit") == 2)
     last.stop()

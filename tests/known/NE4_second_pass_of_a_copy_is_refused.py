@@ -16,3 +16,15 @@ def test_whose_first_pass_met_a_checkpoint(trigger=True):
     succeed(attempt("cp", "-aL", "db/.", "copy"))
     adopted = cli("adopt", "copy", "--current")
     assert adopted.returncode == 0, adopted.stderr
+
+
+def test_or_whose_pages_are_older_but_lack_nothing():
+    server = Server(folder=Path("db"))
+    put(server, "confirmed")
+    server.stop()
+    succeed(attempt("cp", "-a", "db/pages", "pages"))
+    server.start()
+    server.stop()
+    succeed(attempt("sh", "-ec", "rm -r db/pages; mv pages db"))
+    adopted = cli("adopt", "db", "--current")
+    assert adopted.returncode == 0, adopted.stderr

@@ -27,6 +27,8 @@ def test_no_log_is_given_up_for_a_page_file_that_was_replaced():
 
     assert any(has_stopped() for _ in range(40))
     succeed(cli("verify", "db"))
+    server.start()
+    assert succeed(server.cli("get", "part")) == "confirmed"
 
 
 def crash_after_a_copy():

@@ -102,7 +102,6 @@ MemberStatus status_of(const Parts& parts, const Address& address, const Report&
       .copied_bytes = report.copied_bytes,
       .commit = report.commit,
       .rank = report.rank,
-      .caught_up = heard && report.trusted && report.in_sync,
       .checks_copy = heard && report.checks_copy,
       .votes = heard && report.seated && report.founding.number >= parts.founding.number,
       .doubt = report.membership.doubt};

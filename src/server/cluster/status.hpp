@@ -53,7 +53,6 @@ struct MemberStatus {
   std::uint64_t copied_bytes = 0;  // While it is copying.
   CommitNumber commit = 0;         // The newest in its log, when it was last heard.
   LogRank rank;                    // Of that log.
-  bool caught_up = false;          // Since its start, and it has not heard that it was dropped.
   bool checks_copy = false;        // As in Report.
   bool votes = false;              // It has a running voter in the newest etcd.
   std::string doubt;               // As in Membership.

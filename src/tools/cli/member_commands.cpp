@@ -124,8 +124,7 @@ bool awaits_operator(const cluster::Status& status) {
 }
 
 // Has the primary add `self`, and waits until that is on its disk. But there may be no primary
-// until the replaced member is back. Then `self` becomes the member that is listed at its address,
-// if another has caught up and so may give it the keys.
+// until the replaced member is back. Then `self` becomes the member that is listed at its address.
 server::Invitation await_admission(const Contact& contact, cluster::Address& self,
                                    const std::string& replaced) {
   bool asked = false;
@@ -140,14 +139,13 @@ server::Invitation await_admission(const Contact& contact, cluster::Address& sel
     if (!giver) {
       const auto place =
           std::ranges::find(members, self.for_clients, &cluster::Address::for_clients);
-      const auto current = std::ranges::max_element(status.members, {}, [&](const auto& it) {
-        return std::pair(it.caught_up, it.address.name == overview.name);
-      });
-      if (replaced.empty() || place == members.end() || (asked && !has_lost_quorum(status))) {
+      const auto informant = std::ranges::find(members, overview.name, &cluster::Address::name);
+      if (replaced.empty() || place == members.end() || informant == members.end() ||
+          (asked && !has_lost_quorum(status))) {
         throw Unavailable(server::obstacle_in(status));
       }
       admitted = *place;
-      giver = current->address;
+      giver = *informant;
     } else if (std::ranges::count(members, self) == 0) {
       asked = true;
       std::ignore = contact.ask(*giver, server::AddMember{self, replaced});

@@ -131,7 +131,8 @@ TEST_F(UnnoticedRot, IsFoundByEachMembersScrubAndMendedFromTheOthers) {
   EXPECT_EQ(truth(p), "1");
 }
 
-// `c` has restarted and is behind, so it is not trusted, and `a` never gives that page.
+// `c` has restarted and is behind, so it is not trusted, and `a` gives nothing until `c` has, and
+// never that page.
 TEST_F(UnnoticedRot, IsRepairedFromTheStoreThatACopyIsAboutToReplace) {
   const ObjectId cold = client().db.update(
       [](Transaction& txn) { return txn.create(txn.create_file("cold"), bytes_of("1")); });
@@ -147,7 +148,9 @@ TEST_F(UnnoticedRot, IsRepairedFromTheStoreThatACopyIsAboutToReplace) {
   for (const Node* to : {&b, &c}) {
     intercept<cluster::PageCopies>(a, *to, [&](const cluster::PageCopies& sent) {
       const auto is_cold = [&](const PageCopy& copy) { return copy.version.page == page_of(cold); };
-      return std::ranges::any_of(sent.copies, is_cold) ? Fate::lose : Fate::pass;
+      return notes(b, "pages mended") == 0 || std::ranges::any_of(sent.copies, is_cold)
+                 ? Fate::lose
+                 : Fate::pass;
     });
   }
   intercept<cluster::Copy>(a, c, [](const auto& /*copy*/) { return Fate::lose; });

@@ -108,14 +108,10 @@ TEST_F(WholeCopy, NA2LetsNoMachineBeLostUntilItsReceiverHasReadIt) {
 }
 
 TEST_F(WholeCopy, KD13EndsThoughItsSendersRestartAndItsLinksLosePieces) {
-  std::set<std::pair<std::uint64_t, std::uint64_t>> lost;
   for (const Node* from : {&a, &b}) {
     intercept<cluster::Copy>(*from, c, [&](const cluster::Copy& copy) {
       const bool held_up = copies(c) <= 3 && copy.number > 0;
-      const auto is_lost_once = [&] {
-        return copy.number % 7 == 1 && lost.emplace(copy.sending, copy.number).second;
-      };
-      return copy.piece && (held_up || is_lost_once()) ? Fate::lose : Fate::pass;
+      return copy.piece && (held_up || c.disk().random() % 7 == 0) ? Fate::lose : Fate::pass;
     });
   }
   c.start();

@@ -5,7 +5,6 @@
 #include "net/crypto.hpp"
 #include "runtime/cluster/contact.hpp"
 #include "runtime/cluster/member_host.hpp"
-#include "runtime/cluster/overview.hpp"
 
 namespace strake::server {
 namespace {
@@ -19,15 +18,6 @@ protocol::Failure unconfirmed(const cluster::Name& member) {
               "name a member's folder instead of a URL"};
 }
 
-std::optional<protocol::Failure> refusal_of_keys(const cluster::Address& self,
-                                                 const cluster::Status& status) {
-  const auto own = std::ranges::find(status.members, self, &cluster::MemberStatus::address);
-  if (own != status.members.end() && own->caught_up) return std::nullopt;
-  return protocol::Failure{
-      protocol::Cause::unavailable,
-      self.name + " has not caught up, so it gives out no keys; " + obstacle_in(status)};
-}
-
 }  // namespace
 
 void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& reply) {
@@ -35,7 +25,6 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
     Overview overview{.name = self_.name, .own_problems = store_.problems()};
     note_lack_of_archive(overview.own_problems);
     if (std::holds_alternative<AskInvitation>(greeting.request)) {
-      if (const auto refusal = refusal_of_keys(self_, status())) return reply(*refusal);
       if (const std::string& account = greeting.account; !account.empty()) {
         key_holders_.add({{account, store_.accounts().value_or(Accounts()).by_name[account].salt}});
       }
