@@ -42,13 +42,11 @@ Each has since been fixed, or given an expected failure.
 - A client that reaches no member of its cluster still follows a trial restore.
 - `lost --give-up` destroys what is unreadable at that moment (KA19). MC10 remains if the colliding key is unbound again.
 - A commit is lost if it falls between `mv`'s copy of a running server's log and its removal (MC8).
-- A failed write of a repaired page stops the server.
 - `verify` passes a superseded folder until a start has marked it. `adopt --current` cannot take back an archive whose disk is full.
 
 ## Leads, from reading
 
 - The server never notices rot in a sealed file of the archive. A cluster's archive without its `.tail` may verify, and restore short.
-- `cluster init` discards the archive's word that a disk is old. After `dissolve`, `strake url` may read a retired member's folder.
 - A primary that fails while renaming an archive's `end` to its present name may delete it.
 - A message that is parked as its session ends counts as seen, so a watch may resume past a change.
 - `read_for_update` of an id whose extent does not exist yet takes no lock on its file.
