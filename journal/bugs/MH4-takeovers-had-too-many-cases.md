@@ -39,10 +39,10 @@ Another independent test, by a model, found these in its first form.
 |---|---|---|
 | NF1 | A database that was once restored did not start while its archive took no flush | Only missing records are written, and only a history that is new there waits for that |
 | NF2 | Of two restores, the earlier was refused though it had never been served | Generations count only against one that has been archived, so that test is back |
-| NF3 | A discarded folder took over an archive of 0.3.0, which has no generations | An unknown generation counts as later |
+| NF3 | A discarded folder took over an archive of 0.3.0, which has no generations | An unknown generation counts as later, and `cluster init` adds nothing to a newcomer's |
 | NF4 | A given-up trial's revocations were kept if a sibling, not an ancestor, took the archive back | `adopt --current` stores its word again, in an empty file |
 | NF6 | A trial that could not read the running server's folder replaced it | A newcomer must be able to read it |
 | NF10 | A restore did not name a missing successor if another was there | It names each. `verify` still needs only one |
 
 Their tests are in `Takeover.*` and `Machine.full_archive_takeover`. NF5 stays: two databases from one backup that shared an archive under 0.3.0
-look just like MH4, so the upgrade steps say to part them first. So does NF3 if `cluster init` has raised the discarded folder's generation.
+look just like MH4, so the upgrade steps say to part them first. So does NF3 if `cluster dissolve` has raised the discarded folder's generation.

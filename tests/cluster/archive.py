@@ -172,6 +172,22 @@ def test_a_folder_that_its_archive_shows_to_be_old_founds_no_cluster():
     assert refused.returncode == 19 and "old disk" in refused.stderr, refused.stderr
 
 
+def test_nf3_a_discarded_folder_gains_no_archive_by_founding_a_cluster():
+    server = Server()
+    succeed(server.cli("backup", "backup"))
+    first = Cluster().machines[0]
+    for folder, archive in (first.folder, "old"), (Path("later"), "new"):
+        server.stop()
+        succeed(cli("restore", "backup", folder))
+        server.folder, server.flags = folder, ("--archive", Path(archive).resolve())
+        server.start()
+    assert within(HANG_TIME, lambda: any(Path("new").glob("*/generation")))
+    server.stop()
+    first.enter("init")
+    refused = first.cli("serve", first.folder, "--memory", "256MiB", *server.flags)
+    assert refused.returncode == 19 and "went on as history" in refused.stderr, refused.stderr
+
+
 def test_one_history_has_the_archive_at_a_time():
     cluster = archived_cluster()
     flags = ("--archive", Path("share/archive").resolve())

@@ -35,7 +35,7 @@ Pedigree pedigree_of(const Directory& database, std::uint64_t history,
   const ArchiveState state = ArchiveState::whatever_in(database);
   pedigree.ancestors.push_back(state.history);
   pedigree.was_archived = state.history == history && state.has_had_files();
-  pedigree.generation = generation_of(database);
+  pedigree.generation = noted_generation(database);  // Founding a cluster makes it no later.
   return pedigree;
 }
 

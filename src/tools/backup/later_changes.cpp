@@ -79,6 +79,17 @@ std::vector<Extent> readable_extents(const Directory& folder, std::uint64_t hist
   return extents;
 }
 
+void name_missing_successors(const std::filesystem::path& archive, std::uint64_t history,
+                             std::vector<std::string>& warnings) {
+  for (const std::uint64_t later : successors_of(Directory(archive), history)) {
+    if (exists(archive / history_folder_name(later))) continue;
+    warnings.push_back(fmt::format(
+        "the database went on as history {}, of which this archive has nothing. This restore "
+        "lacks its commits, and its changes to the accounts",
+        history_folder_name(later)));
+  }
+}
+
 }  // namespace
 
 LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveReader& own,
@@ -111,15 +122,7 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
       });
     }
   });
-  doubting([&] {
-    for (const std::uint64_t later : successors_of(Directory(archive), own.history())) {
-      if (exists(archive / history_folder_name(later))) continue;
-      histories_.push_back(fmt::format(
-          "the database went on as history {}, of which this archive has nothing. This restore "
-          "lacks its commits, and its changes to the accounts",
-          history_folder_name(later)));
-    }
-  });
+  doubting([&] { name_missing_successors(archive, own.history(), histories_); });
   // In order, since each may have replaced the keys that the one before it made.
   std::ranges::sort(spans, {}, [](const Span& span) { return span.newest.changed; });
   spans.insert(spans.begin(), {accounts_, newest_accounts(own, restored, doubts_).value()});
