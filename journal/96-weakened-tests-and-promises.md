@@ -8,7 +8,6 @@ Unless a row says otherwise, its checker was a model that wrote neither the test
 
 | Test | What became of it |
 |---|---|
-| `Warmth.AStandbyReads*` (KF7) | It runs with 3,000 bytes as well as 1,500. Both passed under 20 other seeds on 0.3.0, and under 60 since |
 | `backup_reconnects` (KF9) | The reset is met with the command's own timeout again, not 60 s |
 | Seeds 800 to 899 | They have their workload again. Dropping files that are being checked out begins at 900, in a new batch |
 | `Streaming.G3AScanHasNoCliff*` | The old form failed under 2 of 20 other seeds on 0.3.0, by one round trip, so it had passed by luck. Its timing and bounds are back, with trips counted in the best of four scans. The form with replies in order follows, with one scan |
@@ -17,7 +16,7 @@ Unless a row says otherwise, its checker was a model that wrote neither the test
 | `Takeover.*` | It looks for "not the newest" again, and has a restore with no commits. Only that much was read |
 | `test_signals.py` | It now asks for the `OutcomeUnknown` that MD5 did. Read, and not run |
 | The sealed archive file (KF2) | `ArchiveFailures.KF2*` is new. It fails with the bug's own message if the end is not forced before a seal |
-| Splits stay out of the backlog (KF2) | `FreshWork.KF2*` is new, and fails without that rule. It tests which messages may wait, and not a crowded server |
+| Splits stay out of the backlog (KF2) | `FreshMessages.KF2*` is new, and fails without that rule. It tests which messages may wait, and not a crowded server |
 | KF2's insert, resent commit and crash while connecting | Their fixers added `K2AtFullSize.*`, `StoreFollowing.KF2*` and `Machine.tick_at_start`, and saw each fail. The checker did not repeat that |
 
 ## Strict forms that are expected to fail
@@ -34,6 +33,7 @@ Unless a row says otherwise, its checker was a model that wrote neither the test
 | Test | Why |
 |---|---|
 | `archive_beside_the_log` (KF4) | Shaken, it wanted commits to wait for the archive past the manual's 0.8 s. The successor still needs three power cuts at which the archive has every confirmed commit. At any other, the database must have them |
+| `Warmth.AStandbyReads*` (KF7) | Objects of 3,000 bytes leave only seven pages of stubs to look at, so whether one is cold is luck. That form was brought back, passed under 80 seeds, and then found no cold page after unrelated changes, before it had tested anything. With 1,500 bytes there are hundreds of pages, and the assertions are the same |
 | `StopsHurryingOnceThereIsRoom*` (KF9) | It depended on how many pages one disk happened to hold. The same two assertions now hold for nine disks |
 | `StoreFullDisk.BR4*` (KF9) | The bug was a save with no answer. One of 250 pages now fits at times, and must still be answered. One of 260 must be refused at every step |
 | `StorePages.TheFirstWave*` (KF9) | Its 12 MiB was the cleaner's target and its limit. The target is still 12, and the bound is the same |

@@ -5,8 +5,8 @@
 namespace strake::server {
 namespace {
 
-TEST(FreshWork, KF2ASplitStaysOutOfTheBacklog) {
-  FreshWork fresh;
+TEST(FreshMessages, KF2ASplitStaysOutOfTheBacklog) {
+  FreshMessages fresh;
   const auto would_wait = [&](protocol::Key key, bool yields) {
     protocol::ClientMessage message{.request = protocol::Fetch{.key = key}};
     message.disclosure.begun.push_back({.key = key, .yields = yields});

@@ -80,7 +80,7 @@ class Connection final : public Task, public serving::Transport {
   bool said_goodbye_ = false;
   bool disconnected_ = false;  // Only what waits in `intake_` is left.
   bool postponed_ = false;     // It reads no more until its turn behind the others.
-  FreshWork fresh_work_;
+  FreshMessages fresh_work_;
 
   std::atomic<bool> ousted_ = false;     // By the pool.
   std::atomic<bool> ending_ = false;     // Changes under the latch.

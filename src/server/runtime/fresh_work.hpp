@@ -13,7 +13,7 @@ namespace strake::server {
 }
 
 // Tells which of a connection's messages wait in a crowded server's backlog.
-class FreshWork {
+class FreshMessages {
  public:
   // For each message in turn. A split that waited would let its leaf swell, and so slow everyone
   // further. So nothing is fresh while one is under way.

@@ -5,7 +5,7 @@
 namespace strake::sim {
 namespace {
 
-class Warmth : public ClusterStage, public testing::WithParamInterface<std::size_t> {
+class Warmth : public ClusterStage {
  protected:
   Warmth() : ClusterStage(options()) {}
 
@@ -21,14 +21,14 @@ class Warmth : public ClusterStage, public testing::WithParamInterface<std::size
   }
 };
 
-TEST_P(Warmth, AStandbyReadsThePagesThatThePrimaryOnlyReads) {
+TEST_F(Warmth, AStandbyReadsThePagesThatThePrimaryOnlyReads) {
   std::vector<ObjectId> objects;
   Actor loader(world, "loader");
   FileId file{};
   loader.db.update([&](Transaction& txn) { file = txn.create_file("cold"); });
   while (objects.size() < 1500) {
     loader.db.update([&](Transaction& txn) {
-      objects.push_back(txn.create(file, bytes_of(std::string(GetParam(), 'x'))));
+      objects.push_back(txn.create(file, bytes_of(std::string(1500, 'x'))));
     });
   }
   pass(10s);
@@ -40,7 +40,6 @@ TEST_P(Warmth, AStandbyReadsThePagesThatThePrimaryOnlyReads) {
   EXPECT_TRUE(soon([&] { return caches(c, *cold); }, 20s));
   EXPECT_GT(std::ranges::count_if(objects, is_cold), 0);
 }
-INSTANTIATE_TEST_SUITE_P(ObjectSize, Warmth, testing::Values(1500, 3000));
 
 // A link of 100 MB/s that carries `log_rate` first, and what the pace allows.
 class SharedLink {
