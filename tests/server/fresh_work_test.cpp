@@ -24,5 +24,13 @@ TEST(FreshMessages, KF2ASplitStaysOutOfTheBacklog) {
   EXPECT_TRUE(would_wait(5, false));
 }
 
+TEST(FreshMessages, ForgetSplitsThatAreNeverEnded) {
+  protocol::ClientMessage message{.request = protocol::Fetch{}};
+  for (protocol::Key key = 0; key <= limits::open_transactions; ++key) {
+    message.disclosure.begun.push_back({.key = key + 1, .yields = true});
+  }
+  EXPECT_TRUE(FreshMessages().includes(message));
+}
+
 }  // namespace
 }  // namespace strake::server

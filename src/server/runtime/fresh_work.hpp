@@ -1,5 +1,6 @@
 #pragma once
 #include "base/containers.hpp"
+#include "model/limits.hpp"
 #include "protocol/requests.hpp"
 
 namespace strake::server {
@@ -21,6 +22,8 @@ class FreshMessages {
     for (const protocol::Begin& begin : message.disclosure.begun) {
       if (begin.yields) housekeeping_.insert(begin.key);
     }
+    // A client need not end those that the server has aborted.
+    if (housekeeping_.size() > limits::open_transactions) housekeeping_ = {};
     if (const auto* commit = std::get_if<protocol::Commit>(&message.request)) {
       housekeeping_.erase(commit->key);
     }
