@@ -135,3 +135,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 96 [Tests and promises that had been weakened](96-weakened-tests-and-promises.md)
 - 97 [Showing the open bugs](97-showing-the-open-bugs.md)
 - 98 [Independent tests of 0.3.0, and of its first fixes](98-testing-the-fixes.md)
+- 99 [Independent tests of the second set of fixes](99-testing-the-second-fixes.md)

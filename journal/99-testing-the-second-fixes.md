@@ -1,0 +1,47 @@
+# Independent tests of the second set of fixes
+
+Nine independent tests, each by a model, ran the real programs. The counts are from their own reports. Their loads of ordinary transactions lost no commit.
+Each find is in [bugs](bugs) or among the README's known issues, but for NF11, which concerns only files of unreleased builds. Format 5 ended ND4 and ND10 along with NC3.
+
+| Tested | At | Main load | Finds | Of those, caused by fixes |
+|---|---|---|---|---|
+| The core and the cluster | 2280937a | 289,829 commits, 1,435 faults | NA1-NA14 | NA4, NA9 |
+| The clients | 2280937a | 1,803,919 calls; 2,156,788 fuzzed messages | NB1-NB9 | |
+| The operator's tools | 2280937a | 48,821 commits across upgrades; 488 power cuts | NC1-NC7 | NC3, NC5, NC7 |
+| Fixes of claims and transactions | 6dd3a879 | 744,289 calls; 78,488 saves under claims and check-outs | ND1-ND10 | ND1, ND2, ND4, ND6, ND8-ND10 |
+| Fixes of the cluster | 6dd3a879 | 171,341 commits, 783 faults | NE1-NE12 | NE2-NE5, NE9, NE11, NE12 |
+| Fixes of histories and storage | ee878cd4 | 28,169 commits, 2,125 bad sectors; 349 restores | NF1-NF11 | NF1-NF7, NF11, half of NF10 |
+
+## Tests whose successors they judged less strict
+
+[Entry 96](96-weakened-tests-and-promises.md) has the earlier ones. Nobody else has checked the changes that are called tightened.
+
+| Test | What was weaker | Since then |
+|---|---|---|
+| KD12, KD13, NA3, NA8, NA9 | A longer timeout, fewer faults or fewer checks | Tightened by their fixer |
+| `three_go_on_after_a_power_cut*` | It needed `vouch` | `replace` goes on unaided again |
+| `LA4OldPagesThatLackNothing*` | It was removed | It is a case of NE4's expected failure |
+| `MD7AfterOneTaskHasMerged*` | The claim's own thread merges | The old case is ND8's expected failure |
+| TR4 at a new address | It takes a prompt refusal, and success after `vouch` | Unchanged. The old form fails |
+| `IsRepairedFromTheStore*` | A member withholds one page, not all | Unchanged |
+| NA1, MF16, `Takeover.MF2*` | No `dissolve`; no later commit; no injected failure | Unchanged |
+| NA5, NA6, LD3, ME6, MH1, MH2 | Bounds of 15 to 30 s became 60 | Unchanged. The old forms pass |
+| BR3, BT2, KC9, KD4, MA4, MG2, MG4, MG6, MG7, NA4, NA7, NB1 | They run only in the simulator | Unchanged. The old forms pass, but see BR3 below |
+
+Another model ran 85 removed expected failures as they had been, at about 4fe9e470. 79 passed, and NC7's did once it was given 0.3.0. KA4's set-up is now refused, ME9's had a wrong pattern, and TR4's is above.
+KC6's still failed, and is listed again. BR3's lost its connection with six tests on three cores, and passed in a second run. That was not traced.
+
+## Leads that were left
+
+- During a takeover the status had `can_lose_one` beside "nobody serves" in 245 of 7,120 polls, at 2280937a.
+- A guest with 800,000 locked ranges held an editor up for 2.4 s. A write that was rolled back still gets `Claimed`.
+- Once, rot in the log with a power cut gave exit 19, as the archive had a commit that recovery had cut.
+- Once, with a member gone and another's etcd killed, `replace` waited 18 s and the status did not name `vouch`.
+- A lone member with a rotten log gives no status by URL.
+- `lost --put-back` stops at the first checked-out file. `adopt` exits with 18 if `log` has a subfolder.
+- With the server stopped, `user revoke` waited 40 s for a frozen archive.
+- `/health` printed a revision's name and account, at ad0ee055.
+- On a disk whose reads all fail slowly, a crowd gets a timeout and not the disk's error.
+- From reading: `force --anyway` with a damaged `member` skips the check that nobody serves; a slow standby may give up its store after a large drop;
+  a copy zeroes unreadable receipts; a copy's check that ends in an error is not repeated.
+- Not tried: wrong clock rates, quotas, real NFS, fuzzing of handshakes and of a cluster, and power cuts inside a takeover or after `lost`.
