@@ -14,11 +14,11 @@ every history of the database in the archive. The clock now decides only between
 or after the cluster shows in no byte of its folder but the time. A plain count was worked through instead: it locks clients out after any restore
 from before `cluster init`, and lets a discarded folder that has seen more commands pass for later, with every clock right.
 
-**Claims (KE9, open in part).** After a restore, a lost claim took every object over 2 KB for changed. The client knows such an object by its stub,
-whose revision two histories can both reach with different bytes. It now also keeps a digest of the contents when the program reads a claimed one whole, and a save after a restore compares those.
-That costs the mutex at each read of a large object, and a hash if it is claimed. `ClaimAcrossRestore.KE9*` failed before.
+**Claims (KE9, open).** After a restore, a lost claim takes every object over 2 KB for changed. The client knows such an object by its stub,
+whose revision two histories can both reach with different bytes. Comparing digests of the contents was built, and undone since it lost data
+([NG1](NG1-a-restore-hid-an-undo.md)).
 
-One that was never read whole, or was saved since, still counts as changed. Reading every chunk in `claim()` could take 4 GiB an object. A random revision in the stub was worked through too: programs of
+Reading every chunk in `claim()` could take 4 GiB an object. A random revision in the stub was worked through too: programs of
 0.3.0 count up, and any collision would turn a false alarm into a silent overwrite.
 
 **Test.** `LaterHistory.KE9*`.

@@ -36,20 +36,5 @@ TEST_F(ClaimAcrossRestore, F1SeesAnEditThatLeavesALargeObjectsStubAsItWas) {
   EXPECT_TRUE(text(colleague, parts[0]) == theirs);
 }
 
-TEST_F(ClaimAcrossRestore, KE9ComparesTheContentsOfLargeObjectsThatItHasRead) {
-  const std::array meshes{parts[0], parts[1]};
-  for (const ObjectId mesh : meshes) set(db, mesh, noise(5000));
-  ASSERT_THAT(ask({"backup", backup}), succeeds());
-  set(db, meshes[1], noise(5000));
-  const Claim claim = db.claim(meshes);
-  for (const ObjectId mesh : meshes) std::ignore = text(db, mesh);
-  replace_database({"restore", backup});
-
-  Database colleague = connect();
-  set(colleague, meshes[1], noise(5000));  // Its stub is now what it was.
-  EXPECT_NO_THROW(set(db, meshes[0], noise(5000)));
-  EXPECT_THROW(set(db, meshes[1], noise(5000)), ClaimLost);
-}
-
 }  // namespace
 }  // namespace strake::test

@@ -110,7 +110,6 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
     const auto began = start.take();
     small_uploads_ = std::move(state.small_uploads);
     for (const auto& upload : small_uploads_) upload->check_unspent(id_);
-    state.objects.compare_restored();
     if (!state.dropped.empty()) state.work.check_out_terms().dropped_files = state.dropped;
     // One that was begun by hand may have been passed into another's function since.
     if (!managed_) state.work.participant().enclose(false);

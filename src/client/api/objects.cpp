@@ -24,17 +24,7 @@ Bytes Objects::assemble(ObjectId id, Bytes stub) {
   if (bytes.size() != Chunks::size_of(stub)) {  // It has more chunks, or its one is patched.
     bytes = assembled_.emplace_back(Chunks(*work_, stub).read_all()).bytes();
   }
-  work_->note_contents(id, {.kind = Kind::stub, .bytes = stub}, bytes);
   return current_[id] = bytes;
-}
-
-void Objects::compare_restored() const {
-  for (const ObjectId id : work_->contents_to_compare()) {
-    client::Work view(work_->client());
-    const std::optional<Object> stored = view.find(id);
-    if (stored && stored->kind == Kind::stub)
-      std::ignore = Objects(view).assemble(id, stored->bytes);
-  }
 }
 
 std::uint64_t Objects::size(ObjectId id) const { return size_of(get(id)); }

@@ -36,9 +36,6 @@ class Objects {
                                        std::span<std::byte> into);
   void prefetch(std::span<const ObjectId> ids) const;
   void release();
-  // Call before a commit, so that lost claims can tell which large objects a restore left as they
-  // were.
-  void compare_restored() const;
   // To be called when writes have been undone.
   void outdate_all() { current_.clear(); }
 

@@ -139,27 +139,6 @@ void ClaimedObjects::note_read(ObjectId id, const Version& version, Thread threa
   }
 }
 
-void ClaimedObjects::note_contents(ObjectId id, const Version& stub, const Digest& contents) {
-  for (auto& [entry, known] : entries_of(known_, id)) {
-    std::optional<Version>& expected = known.expected;
-    if (!expected) continue;
-    if (stub.state.restores > expected->state.restores &&
-        known.contents == std::pair(expected->digest, contents)) {
-      *expected = {{stub.state.restores}, stub.digest};
-    }
-    if (expected->digest == stub.digest) known.contents = {stub.digest, contents};
-  }
-}
-
-std::set<ObjectId> ClaimedObjects::contents_from_before(std::uint64_t restores) const {
-  std::set<ObjectId> ids;
-  for (const auto& [entry, known] : known_) {
-    if (known.contents && known.expected.value_or(Version{}).state.restores < restores)
-      ids.insert(entry.first);
-  }
-  return ids;
-}
-
 bool ClaimedObjects::note_losses(const IsHeld& is_held) {
   bool any = false;
   for (auto& [key, claim] : claims_) {

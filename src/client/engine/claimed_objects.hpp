@@ -15,7 +15,7 @@ namespace strake::client {
 // has been changed back: a save may be based on those.
 //
 // A large object's stub changes with each of its chunks, so it stands for them within one
-// history. In another, the object counts as changed unless its contents have been compared.
+// history. In another, the object counts as changed.
 //
 // The rule: a commit is checked against every lost claim on what it writes, as the claims stood
 // when it began. A claim's *heir* is any later claim of the object that the program has.
@@ -69,11 +69,6 @@ class ClaimedObjects {
   void note_told(protocol::Key claim, Thread thread) noexcept;
   // The program's thread has been given what the object held in that state.
   void note_read(ObjectId id, const Version& version, Thread thread);
-  // `contents` is the digest of all the bytes for which a large object's `stub` stands. If they are
-  // those that a claim expects, but of a later history, the claim expects that stub from then on.
-  void note_contents(ObjectId id, const Version& stub, const Digest& contents);
-  // The objects whose expected contents are known, from before so many restores.
-  [[nodiscard]] std::set<ObjectId> contents_from_before(std::uint64_t restores) const;
   // What was told before an object's latest loss no longer counts. Says whether any claim is lost.
   bool note_losses(const IsHeld& is_held);
   // `held_in` is the present session, if that has the claim for all that the client has heard.
@@ -134,8 +129,7 @@ class ClaimedObjects {
   struct Known {
     [[nodiscard]] bool differs_from(const Digest& found) const;
 
-    std::optional<Version> expected;                    // Nothing until the object has been read.
-    std::optional<std::pair<Digest, Digest>> contents;  // Those of a stub, and of its bytes.
+    std::optional<Version> expected;  // Nothing until the object has been read.
     Sightings sightings;
     std::optional<Change> change;  // The last.
     Reader owner;                  // The claim's own thread.

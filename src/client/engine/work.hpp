@@ -47,10 +47,6 @@ class Work {
       note_read_after_loss(id, stored);
     }
   }
-  // Call with all the bytes of a large object, as ClaimedObjects::note_contents() says.
-  void note_contents(ObjectId id, const Object& stub, Bytes contents);
-  // The claimed large objects that it writes, and whose contents are known from before a restore.
-  [[nodiscard]] std::vector<ObjectId> contents_to_compare();
   // For hints: in an update it takes no lock, and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
   // Likewise, but none that is older than anything that the update has read.

@@ -88,28 +88,6 @@ void Work::note_read_after_loss(ObjectId id, Object stored) {
       client_.link_->thread());
 }
 
-void Work::note_contents(ObjectId id, const Object& stub, Bytes contents) {
-  Lock lock = participant_.lock();
-  if (!client_.claimed_.knows(id) || writes_.find(id) != nullptr) return;
-  lock.unlock();
-  const auto digest = ClaimedObjects::digest_of(Object{.kind = Kind::plain, .bytes = contents}, 0);
-  lock.lock();
-  if (participant_.footprint().failure || participant_.current() == nullptr) return;
-  client_.claimed_.note_contents(
-      id, {participant_.state(), ClaimedObjects::digest_of(stub, participant_.history())}, digest);
-}
-
-std::vector<ObjectId> Work::contents_to_compare() {
-  std::vector<ObjectId> ids;
-  if (!client_.has_lost_claims_.load(std::memory_order_relaxed)) return ids;
-  const Lock lock = participant_.lock();
-  if (const std::uint64_t restores = client_.counters_.restores; restores > 0) {
-    std::ranges::copy_if(client_.claimed_.contents_from_before(restores), std::back_inserter(ids),
-                         [&](ObjectId id) { return writes_.find(id) != nullptr; });
-  }
-  return ids;
-}
-
 // The transaction locks what it compares, so nobody can change that before it commits.
 void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
                              ClaimedObjects::Moment began) {
