@@ -1,4 +1,4 @@
-"""A restore does not make a lost claim forget that its large object was changed and changed back."""
+"""NG1: across a restore, a lost claim remembers that its large object was changed back."""
 
 import contextlib
 
