@@ -11,14 +11,19 @@ Each find is in [bugs](bugs) or among the README's known issues, but for NF11, w
 | Fixes of claims and transactions | 6dd3a879 | 744,289 calls; 78,488 saves under claims and check-outs | ND1-ND10 | ND1, ND2, ND4, ND6, ND8-ND10 |
 | Fixes of the cluster | 6dd3a879 | 171,341 commits, 783 faults | NE1-NE12 | NE2-NE5, NE9, NE11, NE12 |
 | Fixes of histories and storage | ee878cd4 | 28,169 commits, 2,125 bad sectors; 349 restores | NF1-NF11 | NF1-NF7, NF11, half of NF10 |
+| Later fixes of transactions and links | 2e467804 | 81,440 calls; 24,914 saves under claims and check-outs | NG1-NG9 | NG1, NG3, NG7, NG9, part of NG4 |
+| Later fixes of histories, and format 5 | After 82953458 | 88 upgrades, with 40,017 commits and 608 kills | NH1-NH9 | NH1, NH2, NH4, NH7, NH9 |
+| Later fixes of the cluster | 2e467804 | 56,007 commits, 320 faults | NI1-NI4 | NI1, NI2 |
+
+The fix that caused NG1 was undone. No fix of the other NG, NH and NI has been tried. NG7 to NG9 can pass by luck.
 
 ## Tests whose successors they judged less strict
 
-[Entry 96](96-weakened-tests-and-promises.md) has the earlier ones. Nobody else has checked the changes that are called tightened.
+[Entry 96](96-weakened-tests-and-promises.md) has the earlier ones. The last test of the cluster read the changes that are called tightened.
 
 | Test | What was weaker | Since then |
 |---|---|---|
-| KD12, KD13, NA3, NA8, NA9 | A longer timeout, fewer faults or fewer checks | Tightened by their fixer |
+| KD12, KD13, NA3, NA8, NA9 | A longer timeout, fewer faults or fewer checks | Tightened. NA8 still has one member for three, and NA9 checks only its first value |
 | `three_go_on_after_a_power_cut*` | It needed `vouch` | `replace` goes on unaided again |
 | `LA4OldPagesThatLackNothing*` | It was removed | It is a case of NE4's expected failure |
 | `MD7AfterOneTaskHasMerged*` | The claim's own thread merges | The old case is ND8's expected failure |
@@ -27,6 +32,10 @@ Each find is in [bugs](bugs) or among the README's known issues, but for NF11, w
 | NA1, MF16, `Takeover.MF2*` | No `dissolve`; no later commit; no injected failure | Unchanged |
 | NA5, NA6, LD3, ME6, MH1, MH2 | Bounds of 15 to 30 s became 60 | Unchanged. The old forms pass |
 | BR3, BT2, KC9, KD4, MA4, MG2, MG4, MG6, MG7, NA4, NA7, NB1 | They run only in the simulator | Unchanged. The old forms pass, but see BR3 below |
+| KE3, MA9, MF10, NF7 | Simulated, stubbed or a unit test | Unchanged. The old forms pass |
+| AT3 | One reader for 48, no claims, and a queue that never drops | Unchanged. The old form passes, but NG8 fails |
+| ME10, ME11, MF4, MF9 | They wait up to 60 s. Nothing checks that MF9's mark precedes the first commit | Unchanged. The old forms pass |
+| `archive_beside_the_log` | If the archive was behind, it takes any exit code, and not only 23 | Unchanged |
 
 Another model ran 85 removed expected failures as they had been, at about 4fe9e470. 79 passed, and NC7's did once it was given 0.3.0. KA4's set-up is now refused, ME9's had a wrong pattern, and TR4's is above.
 KC6's still failed, and is listed again. BR3's lost its connection with six tests on three cores, and passed in a second run. That was not traced.
@@ -44,4 +53,8 @@ KC6's still failed, and is listed again. BR3's lost its connection with six test
 - On a disk whose reads all fail slowly, a crowd gets a timeout and not the disk's error.
 - From reading: `force --anyway` with a damaged `member` skips the check that nobody serves; a slow standby may give up its store after a large drop;
   a copy zeroes unreadable receipts; a copy's check that ends in an error is not repeated.
+- A hung read by the archive's scrub holds up a single server's stop, for about the manual's 60 s, while health is good.
+- Six updates of one load got `Misuse` for an enclosing update's lock. Whether that load nests them was not checked.
+- Also from reading: a takeover's record whose flush failed counts as written at the next try; a standby that never led may count as never archived;
+  a crowd may take every thread once a slow sector's first read has failed.
 - Not tried: wrong clock rates, quotas, real NFS, fuzzing of handshakes and of a cluster, and power cuts inside a takeover or after `lost`.

@@ -1,0 +1,22 @@
+"""A restore does not pass for whole after a damaged `archive-state` has stopped the archive."""
+
+import time
+
+from operating import archived, expect_whole_or_warned, put
+
+
+def test_though_the_archive_is_sound(damaged=True):
+    server = archived()
+    server.stop()
+    if damaged:
+        state = server.folder / "archive-state"
+        state.write_bytes(b"x" * state.stat().st_size)
+    server.start()
+    put(server, "confirmed")
+    time.sleep(3)
+    server.kill()
+    expect_whole_or_warned("confirmed")
+
+
+def control():
+    test_though_the_archive_is_sound(damaged=False)
