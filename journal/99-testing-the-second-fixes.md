@@ -58,3 +58,14 @@ KC6's still failed, and is listed again. BR3's lost its connection with six test
 - Also from reading: a takeover's record whose flush failed counts as written at the next try; a standby that never led may count as never archived;
   a crowd may take every thread once a slow sector's first read has failed.
 - Not tried: wrong clock rates, quotas, real NFS, fuzzing of handshakes and of a cluster, and power cuts inside a takeover or after `lost`.
+
+## What all the fixes cost
+
+34b6c220 and d1c5948d ran in turn, at peak with no archive, with the server on 8 of 32 cores of a virtual machine:
+`bench/scripts/yardstick --objects 5000000 --warmup 12 --seconds 8 --seed 7203 yard`. No answer was wrong. The host withheld CPUs in the first run before.
+
+| | Before | After |
+|---|---|---|
+| Edit p50 in ms | 4.00, 2.29, 2.23 | 2.42, 2.56, 2.42 |
+| Edit p99 in ms | 51.4, 4.85, 4.59 | 6.95, 5.64, 5.11 |
+| Server CPU in µs a transaction | 104, 85.4, 85.2 | 92.1, 89.1, 88.2 |

@@ -33,8 +33,4 @@ clients receive the same bytes at the same times, and so send the same. If the s
 **An idea that was dropped.** Backdating the lease by the queue's delay needs no window, but serves only queues of a few
 seconds, and takes the same seconds from every healthy client on a slow link.
 
-**A third attempt** keeps `W` small without touching the lease: see [AT3](AT3-deep-queue-ends-a-session.md). A router's queue that the connection itself has built now settles under the 2 s that the lease
-has to spare. That cannot help where others fill the queue, or where a relay acknowledges bytes that it has yet to deliver, as in the test. There the argument above stands: `Machine.leases.ba1_*` demands that a
-claim outlive 13 s of old bytes from a relay, and a cut ahead of that relay changes nothing that the client receives or sends.
-
 **Test.** `Known.AK3_claim_outlasts_a_queue`.

@@ -1,6 +1,6 @@
 # AT3: behind a slow router with a deep queue, a read loses its session
 
-**Found by** an independent test of the clients, by a model.
+**Found by** an independent test of the clients, by a model. **Open.**
 
 **How it showed.** At 256 kbit/s with a queue of 5 s, 9 of 96 readers got `Unavailable` and lost their claims. With a queue of 3 s or
 less, none did.
@@ -11,12 +11,9 @@ bare acknowledgements, which show nothing of the server's process, and it gives 
 It affects sessions with claims and without: at 128 kbit/s with a queue of 6 s, 6 of 48 readers that had none lost their session.
 
 **What was tried.** [Pacing](AK3-claim-outlasts-a-queue.md) kept sessions that had claimed from filling the queue, and the first script
-then lost none of 144 readers. It was undone, since it ended more healthy sessions than it saved. The kernel's own pacing, only for
-connections whose round trip had grown, failed too: it sends up to 64 KB at once, and a low rate then left gaps of seconds.
+then lost none of 144 readers. It was undone, since it ended more healthy sessions than it saved.
 
-**Fix.** At each heartbeat the server looks at the connection's round trip. While its own bytes queue for seconds, its socket holds only what arrives in about two, and is written 4 KB at a time.
-Without that last part the queue still filled. Leases are untouched, so the harm of the first pacing cannot return. Behind 128 kbit/s a queue that grew to 17 s now settles under 2. At first it still reaches 3 s with CUBIC, and over 5 with BBR.
+Limiting only sockets whose own bytes had queued for 2 s saved a lone reader, and was undone too. An independent test, by a model, found that beside
+one download a read then got 1 to 9% of the link, against 30 to 44% (NG7). Beside several, 20 of 280 readers lost their sessions, against 1 of 256 (NG9).
 
-**Test.** `Machine.deep_queue.at3*`, which failed before. The expected failure, with its 48 readers, passed too. It was not kept, since it could pass by luck.
-
-**Cost.** Two system calls a second for each connection. It needs Linux 5.15 on the server. A queue that *others* fill can still lose a packet, and a silence of 7 s ends a session as ever.
+**Test.** `Known.AT3_deep_queue_ends_a_session`. It needs `tc`, and can pass by luck.

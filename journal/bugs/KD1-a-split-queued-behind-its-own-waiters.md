@@ -21,6 +21,7 @@ So the queue kept the leaf large, and the large leaf kept the queue long. That t
 | On four cores, in turns | 76, 79, 84 | 69, 82, 69 |
 
 The last two rows are of a variant that also aimed each task at the leaf as it then was. That was slower in the first row's case and in the simulator, so it was dropped.
+With `--far-ms 30` the fix as kept got 47, 56 and 63, in turns with 49, 48 and 45 for 0.3.0. So the variant may be better there.
 
 **Wrong guess.** Making all inserters wait sooner was meant as the fix.
 

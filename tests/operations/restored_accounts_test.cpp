@@ -411,9 +411,9 @@ class OlderFolder : public RestoredAccounts {
     ASSERT_EQ(accounts_in(server.folder()), "admin leaver");
   }
 
-  void expect_it_to_be_refused() {
+  void expect_it_to_be_refused(const char* why) {
     ASSERT_THROW(server.start(), std::runtime_error);
-    EXPECT_THAT(server.log(), HasSubstr("a change to the accounts that this database lacks"));
+    EXPECT_THAT(server.log(), HasSubstr(why));
     EXPECT_EQ(server.wait(), halted);
     EXPECT_THAT(restore(), is_silent());
     EXPECT_EQ(accounts_in(target), "admin joiner");
@@ -425,15 +425,17 @@ class OlderFolder : public RestoredAccounts {
 
 TEST_F(OlderFolder, IsNotServedThoughItLacksNoCommit) {
   roll_back();
-  expect_it_to_be_refused();
+  expect_it_to_be_refused("a change to the accounts that this database lacks");
 }
 
 TEST_F(OlderFolder, UndoesNothingByAnyNumberOfChanges) {
   roll_back();
-  for (const char* name : {"ann", "bob", "cy", "di"}) {
-    EXPECT_THAT(add(server.folder(), name), warns("old disk"));
+  EXPECT_THAT(add(server.folder(), "ann"),
+              AllOf(warns("old disk"), warns("a change to the accounts that this database lacks")));
+  for (const char* name : {"bob", "cy", "di"}) {
+    EXPECT_THAT(add(server.folder(), name), fails(halted, "old disk"));
   }
-  expect_it_to_be_refused();
+  expect_it_to_be_refused("is an old disk");
 }
 
 TEST_F(OlderFolder, HasBackupsThatTheArchiveDoesNotCarry) {

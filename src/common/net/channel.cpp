@@ -33,18 +33,6 @@ ssize_t send_now(int descriptor, const char* from, std::size_t size) {
   return send(descriptor, from, size, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
-ssize_t send_in_sips(int descriptor, const char* from, std::size_t size) {
-  constexpr std::size_t sip = 4096;
-  std::size_t done = 0;
-  while (done < size) {
-    const ssize_t sent = send(descriptor, from + done, std::min(sip, size - done),
-                              MSG_DONTWAIT | MSG_NOSIGNAL | MSG_EOR);
-    if (sent <= 0) return done > 0 ? static_cast<ssize_t>(done) : sent;
-    done += static_cast<std::size_t>(sent);
-  }
-  return static_cast<ssize_t>(done);
-}
-
 }  // namespace
 
 // OpenSSL's own socket transport would raise SIGPIPE, write each 16 KiB record with a system call
@@ -226,8 +214,7 @@ std::uint32_t Channel::header_for(protocol::Frame::Kind kind, std::size_t size) 
 Channel::Flow Channel::write_sealed() {
   if (!can_send_) return Flow::idle;
   if (!sealed_.empty()) {
-    const ssize_t size = (sips_ ? send_in_sips : send_now)(descriptor_, sealed_.data() + sent_,
-                                                           sealed_.size() - sent_);
+    const ssize_t size = send_now(descriptor_, sealed_.data() + sent_, sealed_.size() - sent_);
     if (size < 0 && errno != EAGAIN) {
       abandon_output();
       return Flow::idle;

@@ -88,8 +88,6 @@ class Channel {
   // The kernel then takes only about so many bytes that it cannot send yet. The rest stay here,
   // where the sender can see that the link is slow.
   void limit_unsent(int bytes) const;
-  // The kernel takes a whole slice past a socket's limit, unless it is given little at a time.
-  void write_in_sips(bool sips) { sips_ = sips; }
   // Bytes queued and not yet encrypted.
   [[nodiscard]] std::size_t backlog() const { return backlog_; }
   // The memory that a frame takes while it arrives.
@@ -159,7 +157,6 @@ class Channel {
   std::size_t sent_ = 0;      // Of `sealed_`.
   bool lone_record_ = false;  // Is being sealed, and so need not wait for others in `sealed_`.
   bool can_send_ = true;
-  bool sips_ = false;
 };
 
 }  // namespace strake::net

@@ -253,7 +253,6 @@ void Connection::exchange_heartbeats() {
     if (disconnected_ && !next_ && !intake_.waiting()) ending_ = true;
     heard = intake_.take_heard();
     net::Channel& channel = *incoming_client_->channel;
-    if (heard) queue_guard_.mind(channel, LeaseClock::now());
     const bool has_room = channel.backlog() < net::Channel::slice;
     if (auto ack = has_room ? intake_.ack(LeaseClock::now(), false) : std::nullopt) {
       channel.queue(std::move(*ack));

@@ -6,7 +6,6 @@
 #include "runtime/fresh_work.hpp"
 #include "runtime/incoming_client.hpp"
 #include "runtime/message_pool.hpp"
-#include "runtime/queue_guard.hpp"
 #include "runtime/workers.hpp"
 #include "serving/service.hpp"
 
@@ -93,7 +92,6 @@ class Connection final : public Task, public serving::Transport {
   std::optional<IncomingClient> incoming_client_ STRAKE_GUARDED_BY(latch_);  // Until it has ended.
   std::shared_ptr<serving::Session> session_;  // Changes under the latch, and never during a call.
   net::Intake intake_ STRAKE_GUARDED_BY(latch_);
-  QueueGuard queue_guard_ STRAKE_GUARDED_BY(latch_);
   MessagePool::Holder memory_ STRAKE_GUARDED_BY(latch_);
   std::optional<protocol::Failure> last_words_ STRAKE_GUARDED_BY(latch_);
   // Nothing is sent until the socket is watched, so a client is welcomed only if it can be served.
