@@ -23,6 +23,7 @@ elsewhere that worked, one thread at a time tries it, and the others get `Corrup
 It does so only if it wants every page that those four share, since any of them may be the slow one.
 
 **Tests.** `Machine.passing_read_errors.as3_a_crowd*` fails without the fix, and `CrowdOfReads.*` has the rule. The test of the status now takes all 32 threads with 32 different pages.
+The new test failed once in CI, and in 30 of 150 loaded runs: one fold had put the other page in the stuck sector too. Each page is now larger than a sector.
 
 **Cost.** A mutex twice for each fetch that reads the disk, and a reply that is begun twice in a crowd. It was not timed alone.
 

@@ -14,7 +14,7 @@ def ids_in(db, file):
 def test_other_scan():
     server = ColdServer("stuck-sector")
     server.gather_a_crowd(["hot 0"] * 64, stuck=1, ask=ids_in)
-    assert ids_in(server.connect(timeout=5), "other") == [server.other]
+    assert server.other in ids_in(server.connect(timeout=5), "other")
 
 
 def test_saves_while_compaction_waits():

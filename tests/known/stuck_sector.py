@@ -11,6 +11,15 @@ from harness import HANG_TIME, MIB, Fault, Server, background, make_objects, rea
 READING_THREADS = 32
 
 
+def alone_in_its_sector(db, file):
+    """Its page is larger than a sector, so no two such pages begin in the same one."""
+    with db.begin() as tx:
+        part = tx.create(tx.create_file(file), b"0")
+        for _ in range(3):
+            tx.create_near(part, bytes(1900))
+    return part
+
+
 class ColdServer(Server):
     """Its `popular` objects and its `other` one are each on a page that is not in memory."""
 
@@ -19,9 +28,9 @@ class ColdServer(Server):
         self.answers = []
         super().__init__(memory="128MiB", launcher=self.fault.launcher)
         with self.connect(timeout=HANG_TIME) as db:
-            self.popular = [make_objects(db, file=f"hot {i}")[0] for i in range(READING_THREADS)]
+            self.popular = [alone_in_its_sector(db, f"hot {i}") for i in range(READING_THREADS)]
             make_objects(db, 4, bytes(MIB), "between")
-            [self.other] = make_objects(db, file="other")
+            self.other = alone_in_its_sector(db, "other")
             commit = self.status()["commit"]
             for i in range(16):  # More than its memory, so that a restart reads nothing ahead.
                 make_objects(db, 10, bytes(MIB), f"filler {i}")
