@@ -15,7 +15,7 @@ Each find is in [bugs](bugs) or among the README's known issues, but for NF11, w
 | Later fixes of histories, and format 5 | After 82953458 | 88 upgrades, with 40,017 commits and 608 kills | NH1-NH9 | NH1, NH2, NH4, NH7, NH9 |
 | Later fixes of the cluster | 2e467804 | 56,007 commits, 320 faults | NI1-NI4 | NI1, NI2 |
 
-The fix that caused NG1 was undone. No fix of the other NG, NH and NI has been tried. NG7 to NG9 can pass by luck.
+The fixes that caused NG1, NG7 and NG9 were undone. No fix of the other NG, NH and NI has been tried. NG7 to NG9 can pass by luck.
 
 ## Tests whose successors they judged less strict
 
@@ -33,7 +33,6 @@ The fix that caused NG1 was undone. No fix of the other NG, NH and NI has been t
 | NA5, NA6, LD3, ME6, MH1, MH2 | Bounds of 15 to 30 s became 60 | Unchanged. The old forms pass |
 | BR3, BT2, KC9, KD4, MA4, MG2, MG4, MG6, MG7, NA4, NA7, NB1 | They run only in the simulator | Unchanged. The old forms pass, but see BR3 below |
 | KE3, MA9, MF10, NF7 | Simulated, stubbed or a unit test | Unchanged. The old forms pass |
-| AT3 | One reader for 48, no claims, and a queue that never drops | Unchanged. The old form passes, but NG8 fails |
 | ME10, ME11, MF4, MF9 | They wait up to 60 s. Nothing checks that MF9's mark precedes the first commit | Unchanged. The old forms pass |
 | `archive_beside_the_log` | If the archive was behind, it takes any exit code, and not only 23 | Unchanged |
 
