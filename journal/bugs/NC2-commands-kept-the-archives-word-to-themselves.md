@@ -11,3 +11,6 @@
 **Tests.** `Machine.old_disk_accounts`, `Takeover.NC5*` and `Takeover.MF15*`.
 
 **Left.** A command that cannot reach the archive sees no proof, so NC2's steps with the archive away still hide it from a start without `--archive`. That was not run.
+
+`OlderFolder.UndoesNothing*` had required further changes to succeed, and now requires their refusal. A model that wrote neither agreed,
+and asked for `OlderFolder.NorByChanges*`, in which the folder still overtakes its archive.

@@ -14,7 +14,8 @@ def ids_in(db, file):
 def test_other_scan():
     server = ColdServer("stuck-sector")
     server.gather_a_crowd(["hot 0"] * 64, stuck=1, ask=ids_in)
-    assert server.other in ids_in(server.connect(timeout=5), "other")
+    found = ids_in(server.connect(timeout=5), "other")
+    assert found[0] == server.other and len(found) == len(set(found)) == 4
 
 
 def test_saves_while_compaction_waits():

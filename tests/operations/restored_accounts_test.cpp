@@ -438,6 +438,16 @@ TEST_F(OlderFolder, UndoesNothingByAnyNumberOfChanges) {
   expect_it_to_be_refused("is an old disk");
 }
 
+TEST_F(OlderFolder, NorByChangesWhileItsArchiveIsAway) {
+  roll_back();
+  fs::rename(archive, scratch.path() / "away");
+  for (const char* name : {"ann", "bob", "cy", "di"}) {
+    EXPECT_THAT(add(server.folder(), name), warns("archive"));
+  }
+  fs::rename(scratch.path() / "away", archive);
+  expect_it_to_be_refused("a change to the accounts that this database lacks");
+}
+
 TEST_F(OlderFolder, HasBackupsThatTheArchiveDoesNotCarry) {
   roll_back();
   fs::remove(server.folder() / "archive-link");
