@@ -357,6 +357,18 @@ TEST_F(ClaimAgain, ND1AnEarlierReadDoesNotExcuseTheUndoOfItsMerge) {
   }
 }
 
+TEST_F(ClaimAgain, NG2NorDoesItExcuseADraftOfAChangeThatWasUndoneSince) {
+  a.read(p);
+  b.write({p}, "B again");
+  on_another_thread([&] { a.read(p); });
+  b.write({p}, "B");
+  EXPECT_FALSE(lost.held());
+  lost = a.db.claim(p);
+  on_another_thread([&] { expect_refused(p); });
+  expect_refused(p);
+  merge({p});
+}
+
 TEST_F(ClaimAgain, KB4TwoCallsAtOnceLeaveTheCheckWhereverOneIsInterrupted) {
   expect_refused(p);
   a.station.route.least_delay = a.station.route.most_delay = 10ms;

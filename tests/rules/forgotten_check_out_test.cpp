@@ -167,6 +167,31 @@ TEST_F(ForgottenCheckOut, ND5TheRequiredOneMayBeAnotherTools) {
   EXPECT_THROW(save_under_it(q), ClaimLost);
 }
 
+TEST_F(ForgottenCheckOut, NG6NorIsASingleAttemptAtALargeObjectOfItsFileRefused) {
+  forget(ana.check_out(file));
+  const CheckOutNumber again = other_tool.check_out(file);
+  Transaction txn = ana.begin();
+  txn.require_check_out(again);
+  set(txn, p, std::string(100'000, 'p'));
+  EXPECT_NO_THROW(txn.commit());
+}
+
+TEST_F(ForgottenCheckOut, AnotherToolsIsLookedUpOnlyOnce) {
+  std::ignore = ana.check_out(file);
+  const auto trips_under = [&](CheckOutNumber number) {
+    Transaction txn = ana.begin();
+    txn.require_check_out(number);
+    set(txn, q, "draft");
+    const std::uint64_t before = ana.counters().round_trips;
+    txn.commit();
+    return ana.counters().round_trips - before;
+  };
+  EXPECT_EQ(trips_under(ana.check_out(q)), 1U);
+  const CheckOutNumber theirs = other_tool.check_out(q);
+  EXPECT_EQ(trips_under(theirs), 2U);
+  EXPECT_EQ(trips_under(theirs), 1U);
+}
+
 TEST_F(ForgottenCheckOut, ND7ThoseThatOthersCheckedInDoNotPileUp) {
   for (int i = 0; i < 1200; ++i) {
     const FileId block =

@@ -30,7 +30,7 @@ class Attempt {
     std::optional<std::pair<IndexId, PageId>> known_index{};  // The last one used, and its root.
     std::vector<ObjectId> erased{};                           // One at a time, not with their file.
     std::vector<ObjectId> published{};  // The records of uploads, which are still listed.
-    std::vector<std::shared_ptr<Staging>> small_uploads{};  // Published too, but with no record.
+    std::vector<std::shared_ptr<Staging>> small_uploads{};  // No record limits them to one commit.
     std::vector<FileId> dropped{};
     std::list<std::shared_ptr<void>> cursors{};
 

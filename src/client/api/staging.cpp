@@ -197,15 +197,16 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   carrier_ = publisher.footprint().key;
   if (staged_ == 0) {
     open.objects.put(id, old, tail_);
-    open.small_uploads.push_back(shared_from_this());
-    return;
+    carried_whole_ = true;
+  } else {
+    Chunks chunks = gather(open);
+    open.work.check_chunks(chunks.pages());
+    open.objects.put(id, old, std::move(chunks));
+    open.work.erase(record_.value());
+    open.work.set_aside(bytes_to_unlist);
+    open.published.push_back(record_.value());
   }
-  Chunks chunks = gather(open);
-  open.work.check_chunks(chunks.pages());
-  open.objects.put(id, old, std::move(chunks));
-  open.work.erase(record_.value());
-  open.work.set_aside(bytes_to_unlist);
-  open.published.push_back(record_.value());
+  if (carried_whole_) open.small_uploads.push_back(shared_from_this());
 }
 
 void Staging::check_unspent(const std::optional<TransactionId>& commit) {

@@ -60,6 +60,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   std::optional<TransactionId> commit_;
   bool spent_ = false;
   bool offered_ = false;
+  bool carried_whole_ = false;  // By some transaction, which a later record cannot stop.
   bool broken_ = false;
 };
 

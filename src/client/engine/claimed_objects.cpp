@@ -34,12 +34,15 @@ void ClaimedObjects::Sightings::add(const Version& seen) {
   if (seen.state >= newest_.state) newest_ = seen;
 }
 
-bool ClaimedObjects::Sightings::differ_after(const Version& version) const {
-  return (newest_.digest != version.digest ? newest_.state : other_) > version.state;
+ClaimedObjects::State ClaimedObjects::Sightings::last_unlike(const Digest& digest) const {
+  return newest_.digest != digest ? newest_.state : other_;
 }
 
-bool ClaimedObjects::Known::differs_from(const Digest& found) const {
-  return expected && (expected->digest != found || sightings.differ_after(*expected));
+std::optional<ClaimedObjects::Change> ClaimedObjects::Known::change_to(const Version& found) const {
+  if (!expected) return std::nullopt;
+  const State after = std::max(expected->state, sightings.last_unlike(found.digest));
+  if (expected->digest == found.digest && after == expected->state) return std::nullopt;
+  return Change{after, found};
 }
 
 void ClaimedObjects::Reader::note_read(const Version& version, bool told) {
@@ -323,8 +326,8 @@ std::vector<ClaimedObjects::Entry> ClaimedObjects::to_check(std::span<const Redo
 
 bool ClaimedObjects::admit(const Entry& entry, const Version& found, const Save& save) {
   Known& known = known_.at(entry);
-  if (known.differs_from(found.digest)) {
-    known.change = {known.expected.value_or(found).state, found};
+  if (const auto change = known.change_to(found)) {
+    known.change = change;
     if (!has_heir(entry, save.began)) return false;
   }
   if (!known.change || known.owner.has_merged(*known.change)) return true;

@@ -107,13 +107,15 @@ class ClaimedObjects {
   class Sightings {
    public:
     void add(const Version& seen);
-    [[nodiscard]] bool differ_after(const Version& version) const;
+    // The newest state in which it had another digest.
+    [[nodiscard]] State last_unlike(const Digest& digest) const;
 
    private:
     Version newest_;
     State other_;  // The newest in which it had another digest than that.
   };
-  // By someone else: it came after one state, and a save has found it in another.
+  // By someone else: it came after one state, and a save has found it in another. The object may
+  // have held the same bytes before, but a read of those has not seen this.
   struct Change {
     State after;
     Version found;
@@ -127,7 +129,7 @@ class ClaimedObjects {
     std::optional<Version> merged{};  // Likewise, as of when the loss was last known.
   };
   struct Known {
-    [[nodiscard]] bool differs_from(const Digest& found) const;
+    [[nodiscard]] std::optional<Change> change_to(const Version& found) const;
 
     std::optional<Version> expected;  // Nothing until the object has been read.
     Sightings sightings;

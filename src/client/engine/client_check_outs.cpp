@@ -71,7 +71,11 @@ void Client::take_check_out(const protocol::TakeCheckOut& take,
 void Client::note_check_in(CheckOutNumber number, std::optional<TransactionId> doubt) noexcept {
   const Lock lock(mutex_);
   if (!doubt) return check_outs_.remove(number);
-  if (auto* taken = check_outs_.find(number)) taken->check_in = doubt;
+  try {
+    if (auto* taken = check_outs_.find(number)) taken->check_ins.push_back(*doubt);
+  } catch (const std::bad_alloc&) {
+    return;  // At worst, the check-out counts as lost.
+  }
 }
 
 }  // namespace strake::client

@@ -64,6 +64,22 @@ TakenCheckOuts::Taken* TakenCheckOuts::find(CheckOutNumber number) {
   return found != all_.end() ? &*found : nullptr;
 }
 
+const TakenCheckOuts::Cover* TakenCheckOuts::cover_of(CheckOutNumber number) {
+  const Taken* own = find(number);
+  return own != nullptr ? &own->cover : find_in(kept_, number);
+}
+
+void TakenCheckOuts::keep(const protocol::CheckOuts& listed,
+                          std::span<const CheckOutNumber> wanted) {
+  HashMap<CheckOutNumber, Cover> kept;
+  for (const protocol::CheckedOut& one : listed.all) {
+    if (!kept_.contains(one.number) && std::ranges::count(wanted, one.number) == 0) continue;
+    kept[one.number] =
+        std::move(prepare({.objects = one.objects, .files = one.files}).front().cover);
+  }
+  kept_ = std::move(kept);
+}
+
 std::vector<TakenCheckOuts::Taken*> TakenCheckOuts::near(const Cover& cover) {
   std::vector<Taken*> found;
   for (Taken& taken : all_) {

@@ -21,11 +21,12 @@ class TakenCheckOuts {
   struct Taken {
     CheckOutNumber number = 0;
     Cover cover;
-    Cover renewed;                          // What has been checked out again since it ended.
-    std::optional<TransactionId> doubt;     // The commit that took it, if that was not answered.
-    std::optional<TransactionId> check_in;  // Likewise, the last that would have ended it.
-    bool told = false;                      // It has caused ClaimLost.
-    bool lost = false;                      // It has ended, and the server knows of no check-in.
+    Cover renewed;                         // What has been checked out again since it ended.
+    std::optional<TransactionId> doubt;    // The commit that took it, if that was not answered.
+    std::vector<TransactionId> check_ins;  // Likewise, each that would have ended it.
+    bool told = false;                     // It has caused ClaimLost.
+    bool lost = false;                     // It has ended, and the server knows of no check-in.
+    bool repeated = false;  // A save has required another check-out of one of its files.
 
     [[nodiscard]] bool has_ended() const {
       return lost || !renewed.objects.empty() || !renewed.files.empty();
@@ -43,6 +44,10 @@ class TakenCheckOuts {
   // turn, so that those that other connections have checked in do not pile up.
   [[nodiscard]] std::vector<CheckOutNumber> next_to_review();
   [[nodiscard]] Taken* find(CheckOutNumber number);
+  // What a check-out covers, if this connection took it or has kept it from a listing.
+  [[nodiscard]] const Cover* cover_of(CheckOutNumber number);
+  // Keeps what the `wanted` cover, until a listing lacks them.
+  void keep(const protocol::CheckOuts& listed, std::span<const CheckOutNumber> wanted);
   [[nodiscard]] bool empty() const { return all_.empty(); }
 
   // Whether both name one object, or one file.
@@ -58,6 +63,7 @@ class TakenCheckOuts {
 
  private:
   std::list<Taken> all_;
+  HashMap<CheckOutNumber, Cover> kept_;
   std::size_t takes_ = 0;
 };
 

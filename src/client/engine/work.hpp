@@ -222,11 +222,9 @@ class Work {
   // Throws ClaimLost if the commit would overwrite another's change to an object of a lost claim.
   void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began)
       STRAKE_REQUIRES(client_mutex);
-  // What another connection's check-out covers is looked up only if a lost one is near `written`.
-  void for_each_required(Lock& lock, const TakenCheckOuts::Cover& written,
-                         const std::function<void(const TakenCheckOuts::Cover&)>& each)
-      STRAKE_REQUIRES(client_mutex);
-  // What it writes, less what is covered by the check-outs that it requires.
+  [[nodiscard]] bool requires_check_out(CheckOutNumber number) const;
+  // What it writes, less what is covered by the check-outs that it requires. It may leave out what
+  // no other check-out of the connection covers.
   [[nodiscard]] TakenCheckOuts::Cover unvouched(Lock& lock, std::span<const Redo> parts)
       STRAKE_REQUIRES(client_mutex);
   // Makes the commit depend on the connection's check-outs of what it writes. These throw ClaimLost

@@ -21,43 +21,44 @@ TakenCheckOuts::Cover written_by(std::span<const Redo> parts) {
 
 }  // namespace
 
-void Work::for_each_required(Lock& lock, const TakenCheckOuts::Cover& written,
-                             const std::function<void(const TakenCheckOuts::Cover&)>& each) {
-  HashSet<CheckOutNumber> of_others;
-  for (const CheckOutNumber number : check_out_terms().strictly_required()) {
-    if (const auto* own = client_.check_outs_.find(number)) {
-      each(own->cover);
-    } else {
-      of_others.insert(number);
-    }
-  }
-  if (of_others.empty() ||
-      std::ranges::none_of(client_.check_outs_.near(written), &TakenCheckOuts::Taken::lost))
-    return;
-  const auto listed = client_.insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{});
-  for (const protocol::CheckedOut& one : listed.all) {
-    if (!of_others.contains(one.number)) continue;
-    each(TakenCheckOuts::prepare({.objects = one.objects, .files = one.files}).front().cover);
-  }
+bool Work::requires_check_out(CheckOutNumber number) const {
+  return check_out_terms_ && std::ranges::count(check_out_terms_->strictly_required(), number) > 0;
 }
 
 TakenCheckOuts::Cover Work::unvouched(Lock& lock, std::span<const Redo> parts) {
+  TakenCheckOuts& taken = client_.check_outs_;
   TakenCheckOuts::Cover written = written_by(parts);
   if (!check_out_terms_) return written;
-  HashSet<FileId> files;
-  for_each_required(lock, written, [&](const TakenCheckOuts::Cover& cover) {
-    files.insert(cover.files.begin(), cover.files.end());
-    for (auto& [page, objects] : written.objects) {
-      if (const auto* named = find_in(cover.objects, page)) objects = objects.without(*named);
-    }
-  });
-  // To learn a page's file may take a round trip.
-  const auto may_refuse = [&](const auto* one) {
-    return one->lost || TakenCheckOuts::overlap(one->cover, written);
+  const auto required = check_out_terms_->strictly_required();
+  const auto not_required = [&] {
+    client_mutex.assume_held();
+    auto near = taken.near(written);
+    std::erase_if(near, [&](const auto* one) { return requires_check_out(one->number); });
+    return near;
   };
-  if (!files.empty() && std::ranges::any_of(client_.check_outs_.near(written), may_refuse)) {
+  if (not_required().empty()) return {};
+  if (!std::ranges::all_of(required, std::bind_front(&TakenCheckOuts::cover_of, &taken))) {
+    taken.keep(client_.insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{}), required);
+  }
+  TakenCheckOuts::Cover whole_files;
+  for (const CheckOutNumber number : required) {
+    const TakenCheckOuts::Cover* cover = taken.cover_of(number);
+    if (cover == nullptr) continue;
+    whole_files.files.insert(cover->files.begin(), cover->files.end());
     for (auto& [page, objects] : written.objects) {
-      if (files.contains(client_.file_of(lock, page))) objects = {};
+      if (const auto* named = find_in(cover->objects, page)) objects = objects.without(*named);
+    }
+  }
+  // To learn a page's file may take a round trip.
+  bool may_refuse = false;
+  for (auto* one : not_required()) {
+    one->repeated = one->repeated || TakenCheckOuts::overlap(one->cover, whole_files);
+    may_refuse =
+        may_refuse || one->lost || one->repeated || TakenCheckOuts::overlap(one->cover, written);
+  }
+  if (may_refuse && !whole_files.files.empty()) {
+    for (auto& [page, objects] : written.objects) {
+      if (whole_files.files.contains(client_.file_of(lock, page))) objects = {};
     }
   }
   erase_if(written.objects, [](const auto& page) { return page.second.empty(); });
@@ -75,17 +76,16 @@ void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
   settle_check_outs(lock, written);
   std::vector<CheckOutNumber> numbers;
   for (const auto* near : taken.near(written)) {
-    const bool required =
-        check_out_terms_ && std::ranges::count(check_out_terms_->required, near->number) > 0;
-    if (!near->lost && !required) numbers.push_back(near->number);
+    if (!near->lost && !requires_check_out(near->number)) numbers.push_back(near->number);
   }
   std::ranges::sort(numbers);
-  // These are known to have ended, so the server is asked only about those that do cover a write.
+  // These may well have ended, so the server is asked only about those that do cover a write.
   std::erase_if(numbers, [&](CheckOutNumber number) {
     client_mutex.assume_held();
     const auto* one = taken.find(number);
     if (one == nullptr) return true;
-    return one->has_ended() && !client_.covered(lock, TakenCheckOuts::Taken(*one), written.objects);
+    return (one->has_ended() || one->repeated) &&
+           !client_.covered(lock, TakenCheckOuts::Taken(*one), written.objects);
   });
   if (numbers.size() > protocol::CheckOutTerms::most_relied_on) {
     throw LimitExceeded(
@@ -101,15 +101,15 @@ void Work::settle_check_outs(Lock& lock, const TakenCheckOuts::Cover& written) {
   std::vector<std::pair<CheckOutNumber, TransactionId>> doubts;
   for (const auto* near : taken.near(written)) {
     if (near->doubt) doubts.emplace_back(near->number, *near->doubt);
-    if (near->check_in) doubts.emplace_back(near->number, *near->check_in);
+    for (const TransactionId& id : near->check_ins) doubts.emplace_back(near->number, id);
   }
   for (const auto& [number, id] : doubts) {
     const std::optional<Verdict> verdict = client_.verdict_if_any(lock, id);
     auto* settled = taken.find(number);
     if (settled == nullptr) continue;
-    if (settled->doubt != id && settled->check_in != id) continue;
     const bool of_take = settled->doubt == id;
-    (of_take ? settled->doubt : settled->check_in).reset();
+    if (!of_take && std::erase(settled->check_ins, id) == 0) continue;
+    if (of_take) settled->doubt.reset();
     if (verdict && verdict->outcome == (of_take ? Outcome::aborted : Outcome::committed))
       taken.remove(number);
   }
@@ -137,7 +137,10 @@ void Work::note_lost_check_out(Lock& lock, protocol::Failure& refusal,
   std::istringstream numbers(refusal.holder);
   numbers.imbue(std::locale::classic());
   for (CheckOutNumber number = 0; numbers >> number;) {
-    if (auto* ended = client_.check_outs_.find(number)) ended->lost = true;
+    const bool required = requires_check_out(number);  // Then the refusal is thrown as it is.
+    if (auto* ended = client_.check_outs_.find(number))
+      (required ? ended->told : ended->lost) = true;
+    if (required) return;
   }
   check_lost_check_outs(lock, unvouched(lock, parts));
   refusal = {protocol::Cause::conflict,

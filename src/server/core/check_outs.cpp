@@ -310,7 +310,9 @@ std::optional<Failure> CheckOuts::unmet(const Session& session,
         number, {Cause::claim_lost,
                  fmt::format("check-out {} {}, so nothing was saved; others may have changed what "
                              "it covered",
-                             number, fate)});
+                             number, fate),
+                 {},
+                 fmt::to_string(number)});
   }
   if (auto failure = lost_among(terms.relied_on())) return failure;
   for (const FileId file : terms.dropped_files) {

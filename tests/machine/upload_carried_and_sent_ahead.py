@@ -1,4 +1,4 @@
-"""An upload serves one commit, even if one transaction carries it and another sends it ahead."""
+"""NG5: an upload serves one commit, though one update carries it and another sends it ahead."""
 
 import contextlib
 
@@ -8,7 +8,7 @@ from harness import Server, read
 SIZE = 900_000
 
 
-def test_beside_128_mib_of_others(control=False):
+def test_beside_128_mib_of_others():
     def upload():
         made = db.upload()
         made.append(bytes(SIZE))
@@ -18,7 +18,7 @@ def test_beside_128_mib_of_others(control=False):
     few, many = (db.update(lambda tx, name=name: tx.create_file(name)) for name in "ab")
     shared, first, second = upload(), db.begin(), db.begin()
     made = [first.create(few, shared)]
-    for _ in range(5 if control else 155):
+    for _ in range(155):
         second.create(many, upload())
     with contextlib.suppress(strake.NotFound, strake.Misuse):
         made.append(second.create(many, shared))

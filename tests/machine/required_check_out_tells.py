@@ -1,4 +1,4 @@
-"""The ClaimLost of a required check-out tells of its loss, as any other ClaimLost does."""
+"""NG4: the ClaimLost of a required check-out tells of its loss, as any other ClaimLost does."""
 
 import contextlib
 
@@ -6,7 +6,7 @@ import strake
 from harness import Server, make_objects, read, require, write
 
 
-def test_then_a_narrower_check_out(control=False):
+def test_then_a_narrower_check_out():
     server = Server()
     ben, ana = server.connect(), strake.connect(server.account("ana", "read-write"))
     [part] = make_objects(ben)
@@ -15,8 +15,7 @@ def test_then_a_narrower_check_out(control=False):
     ben.forget_check_out(number)
     write(ana, note, b"a note")
     with contextlib.suppress(strake.ClaimLost), ana.begin() as tx:
-        if not control:
-            tx.require_check_out(number)
+        tx.require_check_out(number)
         tx.write(part, b"draft")
     require(read(ben, part) == b"0", "the save to be refused")
     ana.check_out(part)

@@ -1,4 +1,4 @@
-"""What the claim's thread read before a change and its undo does not count as merging them."""
+"""NG2: what the claim's thread read before a change and its undo does not count as merging them."""
 
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
@@ -7,15 +7,15 @@ import strake
 from harness import Server, make_objects, read, require, write
 
 
-def test_draft_of_what_was_undone(control=False):
+def test_draft_of_what_was_undone():
     server, worker = Server(), ThreadPoolExecutor(1)
     ana, ben = server.connect(), server.connect()
     [part] = make_objects(ben, data=b"12 mm")
     claim = ana.claim(part)
-    [other] = make_objects(ben, file="others")
+    make_objects(ben, file="others")
     server.stop()
     server.start()
-    read(ana, other if control else part)
+    read(ana, part)
     write(ben, part, b"14 mm")
     draft = worker.submit(read, ana, part).result() + b", painted"
     write(ben, part, b"12 mm")

@@ -1,7 +1,7 @@
-"""A check-in that committed unanswered ends the check, even if its repeat is unanswered too."""
+"""NG3: a check-in that committed unanswered ends the check, even if its repeat is unanswered."""
 
 import strake
-from harness import Server, make_objects, require, write
+from harness import HANG_TIME, Server, make_objects, require, within, write
 from relay import Relay
 from server import patiently
 
@@ -14,16 +14,16 @@ def is_unanswered(function, *arguments):
     return False
 
 
-def test_then_a_restart(control=False):
+def test_then_a_restart():
     server = Server()
     relay = Relay(server)
     ben, ana = server.connect(), patiently(lambda: strake.connect(relay.url, timeout=1))
     [part] = make_objects(ben)
     number = ana.check_out(part)
     relay.cut.add("down")
-    for _ in range(1 if control else 2):
+    for _ in range(2):
         require(is_unanswered(ana.check_in, number), "a check-in that is not answered")
-    require(not ben.check_outs(), "it to have committed")
+    require(within(HANG_TIME, lambda: not ben.check_outs()), "it to have committed")
     server.stop()
     relay.reset()
     relay.cut.clear()
