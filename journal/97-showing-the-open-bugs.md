@@ -11,7 +11,7 @@ Some of those tests stand in for something that is too rare or too old to wait f
 | KD16 | The dump is written by the test, as 0.2.0 would have written it |
 | LB1 | A seed of the simulator. Any change to the code can send it elsewhere, so its passing proves no fix |
 | MF14 | The test puts a rehearsal's history in the live archive, as 0.3.0 would have |
-| KA5, KA8, KC5 | A copy of the folder, adopted as current, plays a volume's snapshot |
+| KA5, KA8 | A copy of the folder, adopted as current, plays a volume's snapshot |
 
 ## Two that had been only suspected or unexplained
 

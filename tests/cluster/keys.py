@@ -27,3 +27,22 @@ def test_a_revoked_holder_is_a_problem_that_outlasts_restarts_and_the_giver():
         return ["leaver" in each for each in status["problems"] if "rekey" in each] == [True]
 
     cluster.await_status(names_only_the_leaver)
+
+
+def test_an_administrator_who_never_had_them_gets_them_once_somebody_serves():
+    cluster = Cluster().form()
+    lost, *survivors = cluster.roles()
+    cluster.url = succeed(cli("user", "add", lost.folder, "new", "--role", "administrator"))
+    cluster.put("part", "saved")
+    cluster.await_same_commit()
+    for machine in cluster.machines:
+        machine.kill()
+    lost.empty()
+    for machine in survivors:
+        machine.start()
+    cluster.await_problem("vouch")
+    assert "a member's folder" in cluster.cli("cluster", "vouch").stderr
+    succeed(cli("cluster", "vouch", survivors[0].folder, "--timeout", HANG_TIME / 2))
+    lost.enter("replace", lost.name, url=cluster.url)
+    lost.start()
+    cluster.await_whole()

@@ -15,7 +15,7 @@ protocol::Failure unconfirmed(const cluster::Name& member) {
   return {protocol::Cause::unavailable,
           member +
               " cannot tell whether that account has been revoked; bring another member back, or "
-              "name a member's folder instead of a URL"};
+              "give `strake cluster vouch` a member's folder instead of a URL"};
 }
 
 }  // namespace
@@ -25,9 +25,7 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
     Overview overview{.name = self_.name, .own_problems = store_.problems()};
     note_lack_of_archive(overview.own_problems);
     if (std::holds_alternative<AskInvitation>(greeting.request)) {
-      if (const std::string& account = greeting.account; !account.empty()) {
-        key_holders_.add({{account, store_.accounts().value_or(Accounts()).by_name[account].salt}});
-      }
+      if (!greeting.account.empty()) key_holders_.add({as_key_holder(greeting.account)});
       overview.invitation = {resources_.folder.keys(), file()};
     }
     post([this, overview, request = greeting.request, reply](Time now) mutable {
@@ -54,10 +52,18 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
       return attend();
     }
     if (!settled) return reply(unconfirmed(self_.name));
-    if (std::holds_alternative<ConfirmAccount>(greeting.request)) return attend();
+    if (std::holds_alternative<ConfirmAccount>(greeting.request)) {
+      // This disk may be older than it knows. An account that has the keys gains nothing by that.
+      const bool has_keys = key_holders_.contains(as_key_holder(greeting.account));
+      return has_keys ? attend() : reply(unconfirmed(self_.name));
+    }
     inquiries_.post([this, inquire] { resources_.alarm.guard(inquire); });
   };
   commands_.post([this, admit] { resources_.alarm.guard(admit); });
+}
+
+KeyHolder MemberHost::as_key_holder(const std::string& account) {
+  return {account, store_.accounts().value_or(Accounts()).by_name[account].salt};
 }
 
 // Every revocation is in the logs of all members but one at most, so of any two, one knows of it.

@@ -44,6 +44,11 @@ std::vector<KeyHolder> KeyHolders::add(const std::vector<KeyHolder>& holders) {
   return all_;
 }
 
+bool KeyHolders::contains(const KeyHolder& holder) {
+  const MutexLock lock(mutex_);
+  return std::ranges::count(all_, holder) > 0;
+}
+
 std::vector<std::string> revoked_among(const std::vector<KeyHolder>& holders,
                                        const Accounts& accounts) {
   std::vector<std::string> found;

@@ -21,6 +21,7 @@ class KeyHolders {
 
   // Gives all of them.
   std::vector<KeyHolder> add(const std::vector<KeyHolder>& holders);
+  [[nodiscard]] bool contains(const KeyHolder& holder);
 
  private:
   const Directory folder_;

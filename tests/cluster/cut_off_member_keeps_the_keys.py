@@ -7,7 +7,7 @@ from machines import Cluster
 from harness import cli, require, succeed, within
 
 
-def expect_refusal(*, roll_back, vouch):
+def expect_refusal(*, vouch):
     cluster = Cluster(wired=True).form()
     old, lost, lagging = cluster.machines
     leaver = succeed(cli("user", "add", lost.folder, "leaver", "--role", "administrator"))
@@ -22,9 +22,8 @@ def expect_refusal(*, roll_back, vouch):
     succeed(cli("user", "revoke", lost.folder, "leaver"))
     old.kill()
     lost.kill()
-    if roll_back:
-        put_back()
-        succeed(cli("adopt", old.folder, "--current"))  # As a volume's snapshot would look.
+    put_back()
+    succeed(cli("adopt", old.folder, "--current"))  # As a volume's snapshot would look.
     if vouch:
         lagging.kill()
         lagging.start()
@@ -38,9 +37,9 @@ def expect_refusal(*, roll_back, vouch):
     assert not within(10, lambda: not lost.cli(*fetch).returncode), "a revoked account got the keys"
 
 
-def test_that_never_restarted(trigger=True):
-    expect_refusal(roll_back=trigger, vouch=False)
+def test_that_never_restarted():
+    expect_refusal(vouch=False)
 
 
-def test_once_the_revoked_account_has_vouched(trigger=True):
-    expect_refusal(roll_back=trigger, vouch=True)
+def test_once_the_revoked_account_has_vouched():
+    expect_refusal(vouch=True)
