@@ -142,14 +142,14 @@ Member::Refusal Member::vouch(Time now) {
     return "the cluster is serving, so nobody need be vouched for";
   }
   if (parts.membership.stage != Stage::alone && parts.others(now, &Report::hears_you).empty()) {
-    return parts.name() +
-           " hears no other member, and one is never enough. Start another, or see `strake cluster "
-           "force`";
+    return fmt::format("{} {}", parts.name(), hears_nobody);
   }
   std::vector<const Report*> heard{&self};
   for (const Name& name : parts.others(now, &Report::hears_you))
     heard.push_back(&parts.peers[name].report);
   if (are_behind_archive(heard)) {
+    if (std::ranges::count(heard, Role::recovering, &Report::role) > 0)
+      return std::string(another_recovers);
     return "the archive has changes that no running member has. Bring another member back, or see "
            "`strake restore`";
   }

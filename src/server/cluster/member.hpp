@@ -64,6 +64,12 @@ class Member {
   // This disk has not been put back since it last caught up. Two members that are vouched for go on
   // without the third, and one of Stage::alone by itself: so `init` and `force` end with this call.
   [[nodiscard]] Refusal vouch(Time now);
+  // The ends of its refusals that may pass.
+  static constexpr std::string_view another_recovers =
+      "a member that may have more is still recovering";
+  static constexpr std::string_view hears_nobody =
+      "hears no other member, and one is never enough. Start another, or see `strake cluster "
+      "force`";
   // For the primary. Adds a member, in place of `replaced` unless that is empty. It may be lost in
   // a failover, and is safe to repeat.
   [[nodiscard]] Refusal add_member(const Address& added, const Name& replaced, Time now);

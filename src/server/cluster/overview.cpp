@@ -44,7 +44,8 @@ std::string founding_obstacle(const Status& status, const Heard& heard) {
   std::string text =
       absent.empty() ? "" : fmt::format("{} to return, or ", fmt::join(absent, " and "));
   if (may_found_once_vouched_for(heard)) return text.append(vouch_advice);
-  if (recovering.empty() && are_behind_archive(heard)) {
+  if (are_behind_archive(heard)) {
+    if (!recovering.empty()) return text + recovering.front() + " to recover";
     return text + "`strake restore`, since the archive has changes that no running member has";
   }
   text += force_advice(heard);

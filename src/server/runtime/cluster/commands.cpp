@@ -116,12 +116,16 @@ cluster::Member::Refusal MemberHost::vouch(Time now) {
         std::chrono::ceil<std::chrono::seconds>(granted_elsewhere_until_ - now).count());
   }
   const cluster::Status seen = member_->status(now);
-  // The word waits until there is a log for the archive to judge.
+  const bool was_taken = vouch_deferred_;
+  // The word waits until there are logs for the archive to judge.
   vouch_deferred_ = seen.role == cluster::Role::recovering && file().membership.doubt.empty();
   if (vouch_deferred_) return std::nullopt;
   consult_archive(seen, now);
   if (lookout_.is_awaited(now)) return std::string(still_reading_archive);
-  return member_->vouch(now);
+  auto refusal = member_->vouch(now);
+  vouch_deferred_ = refusal && (*refusal == cluster::Member::another_recovers ||
+                                (was_taken && refusal->ends_with(cluster::Member::hears_nobody)));
+  return vouch_deferred_ ? std::nullopt : std::move(refusal);
 }
 
 cluster::Member::Refusal MemberHost::carry_out(const Greeting::Request& request, Time now) {

@@ -38,8 +38,9 @@ bool has_lost_etcd(const cluster::Status& status) {
   const bool mends_itself =
       status.members.size() - absent == cluster::full_cluster &&
       std::ranges::count_if(status.members, &cluster::MemberStatus::in_sync) != 1;
-  return serving_primary(status) && !status.register_answers && !mends_itself &&
-         std::ranges::any_of(status.members, runs_without_vote);
+  const bool lacks_votes = std::ranges::any_of(status.members, runs_without_vote) ||
+                           std::ranges::count_if(status.members, &cluster::MemberStatus::votes) < 2;
+  return serving_primary(status) && !status.register_answers && !mends_itself && lacks_votes;
 }
 
 std::string obstacle_in(const cluster::Status& status) {

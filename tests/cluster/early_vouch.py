@@ -29,12 +29,21 @@ def start_slowly(machine):
     return switch.unlink
 
 
-def test_that_was_given_while_both_recovered(trigger=True):
+def test_that_was_given_while_both_recovered():
     cluster, current, lagging = lose_one_while_another_lags()
-    first, second = map(start_slowly, (lagging, current) if trigger else (current, lagging))
+    first, second = map(start_slowly, (lagging, current))
     time.sleep(1)
     threading.Timer(2, first).start()
     threading.Timer(5, second).start()
     done = cli("cluster", "vouch", current.folder, "--timeout", 15)
     assert done.returncode == 0, done.stderr.replace("\n", " ")
     assert cluster.get("part") == "confirmed"
+
+
+def test_advises_no_restore_beside_one_that_lagged():
+    _, current, lagging = lose_one_while_another_lags()
+    start_slowly(current)
+    lagging.start()
+    time.sleep(2)
+    said = cli("cluster", "vouch", current.folder, "--timeout", 8).stderr
+    assert "no running member has" not in said, said

@@ -7,7 +7,7 @@ from machines import PORT, Cluster
 from harness import Fault, require
 
 
-def test_with_vouch_if_need_be(trigger=True):
+def test_with_vouch_if_need_be():
     cluster = Cluster(wired=True)
     first, joiner = cluster.begin(), cluster.machines[1]
     joiner.enter("join", url=cluster.url)
@@ -18,9 +18,8 @@ def test_with_vouch_if_need_be(trigger=True):
     cluster.await_status(lambda status: "standby" in [it["role"] for it in status["members"]])
     slow_log.begin()
     cluster.put("part", "confirmed")
-    if trigger:
-        cluster.heal()
-        cluster.await_status(lambda status: len(status.get("etcd_voters", [])) == 2)
+    cluster.heal()
+    cluster.await_status(lambda status: len(status.get("etcd_voters", [])) == 2)
     joiner.kill()
     joiner.empty()
     slow_log.end()
