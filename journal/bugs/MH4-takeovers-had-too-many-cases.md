@@ -25,9 +25,10 @@ With one numbered list of takeovers, the numbers of two archives collide when th
 
 **Cost.** A start lists each history's folder, and forces those of its database. A server is refused while a trial that 0.3.0 let in runs with its archive.
 
-**What remains.** MF14, until an upgraded server has started with that archive. And LW10, which has no fix: a trial that is given the live archive
+**What remains.** LW10, which has no fix: a trial that is given the live archive
 while the server is stopped takes exactly the steps of a real restore. `Takeover.IsMadeByARestoreThatCommitsNothing` and LW10's expected failure
 take the same steps and ask for opposite outcomes. The refusal costs one `adopt --current`, where serving would give wrong answers.
+Putting the takeover off until the first commit was weighed again. It fails too: readers of a restore with `--until` would get the discarded commits back from the earlier folder.
 
 **Tests.** `Takeover.MH*`, `Takeover.MF14Leaves*` and `Machine.full_archive_takeover`.
 
@@ -44,5 +45,4 @@ Another independent test, by a model, found these in its first form.
 | NF6 | A trial that could not read the running server's folder replaced it | A newcomer must be able to read it |
 | NF10 | A restore did not name a missing successor if another was there | It names each. `verify` still needs only one |
 
-Their tests are in `Takeover.*` and `Machine.full_archive_takeover`. NF5 stays: two databases from one backup that shared an archive under 0.3.0
-look just like MH4, so the upgrade steps say to part them first. So does NF3 if `cluster dissolve` has raised the discarded folder's generation.
+Their tests are in `Takeover.*` and `Machine.full_archive_takeover`. [NH1](NH1-which-history-is-the-older.md) has the rule as it now stands.

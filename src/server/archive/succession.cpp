@@ -130,6 +130,11 @@ bool descends_from(const Pedigree& pedigree, std::uint64_t history) {
   return std::ranges::count(pedigree.ancestors, history) > 0;
 }
 
+bool is_marked_given_up(const Directory& archive, std::uint64_t history) {
+  const auto folder = folder_of(archive, history);
+  return folder && folder->contains(given_up_file);
+}
+
 // The database's other histories that have a folder in the archive, or that a record names.
 std::set<std::uint64_t> kin_of(const Directory& archive, const Replacements& records,
                                const Pedigree& own) {
@@ -181,7 +186,7 @@ void require_unattended(const Directory& archive, std::uint64_t history) {
 // For two that have never shared an archive, and so have no record. Doubt counts against `own`.
 bool may_have_replaced(const Pedigree& rival, const Pedigree& own) {
   const bool is_older = rival.generation != 0 && rival.generation < own.generation;
-  return descends_from(rival, own.history) || (own.was_archived && !is_older);
+  return descends_from(rival, own.history) || !(own.is_unserved || is_older);
 }
 
 // Gives its kin.
@@ -242,13 +247,21 @@ std::optional<PrivateFile> replace_all(const Directory& archive, const Replaceme
 
 }  // namespace
 
+std::uint64_t read_generation(const Directory& folder) {
+  if (!folder.contains(generation_file)) return 0;
+  const std::string text = read_needed_file(folder, generation_file);
+  std::uint64_t generation = 0;
+  std::from_chars(text.data(), text.data() + text.size(), generation);
+  if (text == fmt::format("{}\n", generation)) return generation;
+  throw Corrupt(
+      fmt::format("{} is damaged. It holds no data, so remove it. If a cluster's URL then fails, "
+                  "make a new one",
+                  (folder.path() / generation_file).string()));
+}
+
 std::uint64_t noted_generation(const Directory& folder) {
   try {
-    if (!folder.contains(generation_file)) return 0;
-    const std::string text = read_needed_file(folder, generation_file);
-    std::uint64_t generation = 0;
-    std::from_chars(text.data(), text.data() + text.size(), generation);
-    return generation;
+    return read_generation(folder);
   } catch (const Error&) {
     return 0;
   }
@@ -316,9 +329,14 @@ std::vector<std::uint64_t> successors_of(const Directory& archive, std::uint64_t
   return successors;
 }
 
+bool is_offshoot(const Directory& archive, const Pedigree& own) {
+  const std::vector<std::uint64_t> successors = successors_of(archive, own.history);
+  return !successors.empty() && !is_marked_given_up(archive, own.history) &&
+         std::ranges::all_of(successors, std::bind_front(descends_from, std::cref(own)));
+}
+
 bool was_given_up(const Directory& archive, const Pedigree& later, std::uint64_t earlier) {
-  const auto folder = folder_of(archive, later.history);
-  if (folder && folder->contains(given_up_file)) return true;
+  if (is_marked_given_up(archive, later.history)) return true;
   return std::ranges::any_of(all_records(archive, earlier), [&](const Replacement& record) {
     return record.history == later.history &&
            (record.successor == earlier || descends_from(later, record.successor));

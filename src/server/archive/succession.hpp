@@ -2,14 +2,17 @@
 #include "archive/format.hpp"
 #include "store/store.hpp"
 
-// An archive has one live history of each database: the last that was served with it. Each start
-// records that it replaces all the others, and one that has been replaced is refused until an
-// operator takes the archive back. Calls throw DiskError.
+// An archive has one live history of each database: the last that was served with it. A history
+// may serve there once the archive records that it has replaced all the others. It may record that
+// unless it has been replaced itself, another is running, or it is new there and may be the older.
+// One that is refused stays so until an operator takes the archive back. Calls throw DiskError.
 namespace strake {
 
 inline constexpr const char* generation_file = "generation";
 
-// What that file of a database's or a history's folder says. Zero if it is missing or damaged.
+// What that file of a database's or a history's folder says. Zero if it is missing. Throws Corrupt.
+[[nodiscard]] std::uint64_t read_generation(const Directory& folder);
+// Zero also if it is damaged.
 [[nodiscard]] std::uint64_t noted_generation(const Directory& folder);
 
 // What tells the histories of one database from those of another that shares its archive.
@@ -17,8 +20,9 @@ struct Pedigree {
   std::uint64_t history = 0;
   std::string origin;  // Empty if it is unknown.
   std::vector<std::uint64_t> ancestors;
-  std::uint64_t generation = 0;  // Zero if it is unknown.
-  bool was_archived = false;     // Some archive has had files of this history.
+  // A database gives its history's first, and an archive the last that it saw. Zero if unknown.
+  std::uint64_t generation = 0;
+  bool is_unserved = false;  // Then its first start makes it the newest, whenever it was made.
 
   [[nodiscard]] static Pedigree of(std::uint64_t history, const std::optional<Accounts>& accounts);
 };
@@ -47,6 +51,9 @@ void require_still_live(const Directory& archive, std::uint64_t history);
                                                            const Pedigree& own);
 // The same on an operator's word, for a history that was replaced.
 void take_archive_back(const Directory& archive, const Pedigree& own);
+// Whether only its own ancestors have replaced the history, and on no operator's word. It is then
+// a trial or a second database, which may go on with an archive of its own.
+[[nodiscard]] bool is_offshoot(const Directory& archive, const Pedigree& own);
 // Those that replaced the history, as its own folder has it.
 [[nodiscard]] std::vector<std::uint64_t> successors_of(const Directory& archive,
                                                        std::uint64_t history);

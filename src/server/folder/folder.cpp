@@ -119,8 +119,12 @@ void Folder::complete(const Directory& folder, const Keys& keys) {
 }
 
 std::vector<std::string> Folder::completing_files() {
-  return {generation_file, draft_of(generation_file), address_file, draft_of(address_file),
-          keys_file,       draft_of(keys_file)};
+  std::vector<std::string> names;
+  for (const char* name :
+       {generation_file, Descent::file_name, unserved_file, address_file, keys_file}) {
+    names.insert(names.end(), {name, draft_of(name)});
+  }
+  return names;
 }
 
 std::vector<std::string> Folder::own_files() {
@@ -179,6 +183,7 @@ void Folder::check_files() const {
   std::ignore = noted_behind();
   ArchiveState::check(directory_);
   check_link(directory_);
+  check_generation(directory_);
 }
 
 bool Folder::is_unmigrated() const { return parse_file(directory_, keys_file, has_first_format); }
@@ -325,6 +330,7 @@ void Folder::adopt(bool new_history) const {
   directory_.force();
   directory_.force_path();
   const auto history = new_history ? std::optional(net::random_number()) : std::nullopt;
+  const std::uint64_t found = storage::read_root(disk).identity.history;
   Store::adopt(disk, history);
   // A server of 0.1 may have given an archive files, but none of this history.
   if (history && is_inherited() && !ArchiveState::is_in(directory_)) {
@@ -336,9 +342,7 @@ void Folder::adopt(bool new_history) const {
   } else if (has_archive(directory_) && (directory_.contains(behind_file) || noted_behind())) {
     link_unreached_archive(directory_, "");  // It counts only if a start names it again.
   }
-  if (!new_history && directory_.contains(superseded_file)) {
-    take_back_archive(storage::read_root(disk).identity.history);
-  }
+  if (!new_history && directory_.contains(superseded_file)) take_back_archive(found);
   if (directory_.remove(superseded_file)) directory_.force();
   if (noted_behind()) {
     const PrivateFile file(directory_, address_file, O_WRONLY);
@@ -346,9 +350,12 @@ void Folder::adopt(bool new_history) const {
     file.force();
   }
   if (directory_.remove(behind_file)) directory_.force();
+  if (!history) return;
+  Descent descent = Descent::of(directory_, found);
+  descent.adopted_from.push_back(std::exchange(descent.history, *history));
   try {
-    if (new_history) begin_generation(directory_);
-  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): only a cluster's old URLs need it.
+    begin_history(directory_, std::move(descent));
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): it then passes for an older one.
   }
 }
 

@@ -1,15 +1,37 @@
 #include "folder/generation.hpp"
 
 #include "archive/state.hpp"
-#include "files/private_file.hpp"
+#include "files/slot_file.hpp"
 #include "folder/member_file.hpp"
 
 namespace strake {
+namespace {
+
+// Of no history, if it is missing or damaged.
+Descent whatever_descent_in(const Directory& folder) {
+  try {
+    bool unreadable = false;  // Then the other block will do.
+    return SlotFile::read<Descent>(folder, Descent::file_name, &unreadable).value_or(Descent{});
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+bool is_unserved(const Directory& database, std::uint64_t history) {
+  try {
+    return database.contains(unserved_file) &&
+           read_needed_file(database, unserved_file) == history_folder_name(history);
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace
 
 std::uint64_t generation_of(const Directory& folder) {
   try {
-    return MemberFile::is_in(folder) ? MemberFile::read(folder).generation
-                                     : noted_generation(folder);
+    if (MemberFile::is_in(folder)) return MemberFile::read(folder).generation;
+    return std::max(noted_generation(folder), whatever_descent_in(folder).generation);
   } catch (const Error&) {
     return 0;
   }
@@ -20,22 +42,58 @@ std::uint64_t next_generation(const Directory& folder) {
   return std::max<std::uint64_t>(generation_of(folder) + 1, now / std::chrono::milliseconds(1));
 }
 
-void begin_generation(const Directory& folder, std::uint64_t known) {
-  raise_generation(folder, std::max(next_generation(folder), known + 1));
-}
-
 void raise_generation(const Directory& folder, std::uint64_t generation) {
   if (generation <= generation_of(folder)) return;
   replace_file(folder, generation_file, std::to_string(generation) + '\n');
 }
 
+Descent Descent::of(const Directory& database, std::uint64_t history) {
+  if (Descent found = whatever_descent_in(database); found.history == history) return found;
+  return {.history = history, .began = noted_generation(database)};
+}
+
+void Descent::write(const Directory& database) const {
+  SlotFile::replace_if_unreadable(database, file_name, encode(*this));
+  SlotFile file(database, file_name, encode(*this));
+  file.write(encode(*this), /*with_twin=*/true);
+  file.force();
+}
+
+void begin_history(const Directory& database, Descent descent, std::uint64_t known) {
+  constexpr std::size_t most_ancestors = 256;  // They must fit in a block.
+  auto& ancestors = descent.adopted_from;
+  if (ancestors.size() > most_ancestors) ancestors.erase(ancestors.begin());
+  descent.began = descent.generation = std::max(next_generation(database), known + 1);
+  raise_generation(database, descent.generation);
+  descent.write(database);
+  replace_file(database, unserved_file, history_folder_name(descent.history));
+}
+
+// The descent goes first, since only the other file may say when the history began.
+void renew_generation(const Directory& database, std::uint64_t history) {
+  Descent descent = Descent::of(database, history);
+  descent.generation = next_generation(database);
+  descent.write(database);
+  raise_generation(database, descent.generation);
+}
+
+void note_served(const Directory& database) {
+  if (database.contains(unserved_file) && database.remove(unserved_file)) database.force();
+}
+
+void check_generation(const Directory& database) {
+  std::ignore = read_generation(database);
+  std::ignore = SlotFile::read<Descent>(database, Descent::file_name);
+}
+
 Pedigree pedigree_of(const Directory& database, std::uint64_t history,
                      const std::optional<Accounts>& accounts) {
   Pedigree pedigree = Pedigree::of(history, accounts);
-  const ArchiveState state = ArchiveState::whatever_in(database);
-  pedigree.ancestors.push_back(state.history);
-  pedigree.was_archived = state.history == history && state.has_had_files();
-  pedigree.generation = noted_generation(database);  // Founding a cluster makes it no later.
+  const Descent descent = Descent::of(database, history);
+  std::ranges::copy(descent.adopted_from, std::back_inserter(pedigree.ancestors));
+  pedigree.ancestors.push_back(ArchiveState::whatever_in(database).history);
+  pedigree.generation = descent.began;
+  pedigree.is_unserved = is_unserved(database, history);
   return pedigree;
 }
 

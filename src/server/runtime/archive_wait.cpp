@@ -94,9 +94,7 @@ class ArchiveInquiry {
     } catch (const DiskError&) {
       return;  // It is not needed, and the archiver reports it.
     }
-    // One that has files there leaves it to the archiver, so that a failed disk keeps nobody out.
-    const auto own = archive->find_child(history_folder_name(state_.history));
-    if (!own || archived_files(*own).empty()) std::ignore = take_archive_over(*archive, pedigree_);
+    std::ignore = take_archive_over(*archive, pedigree_);
   }
 
   // Whether it is known to have files.
@@ -114,7 +112,9 @@ class ArchiveInquiry {
       const Directory archive(path);
       own = archive.find_child(history_folder_name(state_.history));
       require_no_unrecorded_successor(archive, pedigree_, epochs_, state_.later_history);
-      if (own || path == named_) require_live(archive, pedigree_);
+      if (path == named_ || (own && !(named_ && is_offshoot(archive, pedigree_)))) {
+        require_live(archive, pedigree_);
+      }
       if (own) require_known_end(*own, state_.history, epochs_, accounts_);
     } catch (const ForeignArchive& proof) {
       refuse_old_disk(folder_.path(), path, proof);

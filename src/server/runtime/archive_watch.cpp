@@ -109,6 +109,10 @@ class ArchiveWatch::Rounds {
 
   void look() {
     const Directory archive(archive_);
+    if (named_ && pedigree_.is_unserved) {  // A member's archiver comes too late to know that.
+      attendance_ = take_archive_over(archive, pedigree_);
+      pedigree_.is_unserved = false;
+    }
     const auto own = archive.find_child(history_folder_name(pedigree_.history));
     if (own && attendance_ && attendance_->is_at(*own)) {
       require_still_live(archive, pedigree_.history);
@@ -124,7 +128,7 @@ class ArchiveWatch::Rounds {
   const std::filesystem::path archive_;
   const bool named_;
   const Folder folder_;
-  const Pedigree pedigree_;
+  Pedigree pedigree_;
   const std::uint64_t generation_ = generation_of(folder_.directory());
   std::optional<PrivateFile> attendance_;
 
@@ -140,13 +144,15 @@ ArchiveWatch::ArchiveWatch(const std::optional<std::filesystem::path>& named, co
   if (named) note_archive(folder, *named, history);
   const std::filesystem::path archive =
       named ? std::filesystem::absolute(*named) : read_link(folder.directory()).archive;
-  if (archive.empty()) return;
-  rounds_ = std::make_shared<Rounds>(
-      archive, named.has_value(), folder,
-      pedigree_of(folder.directory(), history, accounts ? accounts : accounts_if_any(folder)),
-      alarm);
-  thread_ = net::start_thread("strake-attend", [rounds = rounds_] { rounds->run(); });
-  rounds_->await_rest();
+  if (!archive.empty()) {
+    rounds_ = std::make_shared<Rounds>(
+        archive, named.has_value(), folder,
+        pedigree_of(folder.directory(), history, accounts ? accounts : accounts_if_any(folder)),
+        alarm);
+    thread_ = net::start_thread("strake-attend", [rounds = rounds_] { rounds->run(); });
+    rounds_->await_rest();
+  }
+  if (!alarm.sounded()) alarm.guard([&] { note_served(folder.directory()); });
 }
 
 ArchiveWatch::~ArchiveWatch() {

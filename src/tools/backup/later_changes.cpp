@@ -46,6 +46,21 @@ std::optional<ArchiveReader::DatedCommit> last_commit_of(const ArchiveReader& ar
   }
 }
 
+// Release 0.3 let a trial into the archive, and recorded nothing. It shows by its source going on,
+// both past the commit that was restored and past all that the trial did.
+bool was_outlived(const Directory& archive, const ArchiveReader& trial, const Accounts& accounts,
+                  const ArchiveReader& source) {
+  const auto& sources = accounts.server.sources;
+  if (sources.empty() || sources.back().history != source.history() || !trial.end() ||
+      !successors_of(archive, source.history()).empty()) {
+    return false;
+  }
+  std::vector<std::string> doubts;  // Then its revocations are kept.
+  const auto last = last_commit_of(source, doubts);
+  return last && last->number > sources.back().commit &&
+         last->time > std::max(trial.end()->time, accounts.changed);
+}
+
 std::optional<Accounts> first_accounts(const ArchiveReader& archive) {
   AccountReplay replay;
   if (const auto record = archive.first_accounts()) replay.take(*record);
@@ -117,8 +132,9 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
         auto span = other ? look_at(*other) : std::nullopt;
         if (!span) return;
         const Pedigree later = Pedigree::of(history, span->newest);
-        (was_given_up(Directory(archive), later, own.history()) ? given_up : spans)
-            .push_back(*std::move(span));
+        const bool left = was_given_up(Directory(archive), later, own.history()) ||
+                          was_outlived(Directory(archive), *other, span->newest, own);
+        (left ? given_up : spans).push_back(*std::move(span));
       });
     }
   });

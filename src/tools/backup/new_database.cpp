@@ -131,7 +131,7 @@ void NewDatabase::finish(const Credentials& credentials, const Predecessors& pre
   flush();
   store_.close();
   folder_.expect(Folder::completing_files());
-  begin_generation(disk_.directory(), predecessors.generation);
+  begin_history(disk_.directory(), {store_.history()}, predecessors.generation);
   Folder::complete(disk_.directory(), credentials.keys);
   folder_.keep();
 }

@@ -434,7 +434,8 @@ std::string dissolve_cluster(const fs::path& folder) {
   const cluster::Status& status = overviews.front().status;
   const std::vector<cluster::Address> standbys = standbys_in(overviews);
 
-  begin_generation(database.directory());  // It needs room, so nobody has been stopped yet.
+  // It needs room, so nobody has been stopped yet.
+  renew_generation(database.directory(), MemberFile::read(database.directory()).membership.history);
   if (standbys.size() > 1) retire(contact, standbys.front());
   const cluster::Status last_word = retire(contact, self);
   if (last_word.term != status.term || (last_word.members.size() > 1 && standbys.empty())) {

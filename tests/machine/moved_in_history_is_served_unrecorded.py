@@ -29,5 +29,5 @@ def test_on_a_read_only_disk(mode="ro"):
         assert found == "confirmed", f"it served {found!r}"
 
 
-def control():
+def test_on_a_sound_disk():
     test_on_a_read_only_disk("rw")

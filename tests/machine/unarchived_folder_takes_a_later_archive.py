@@ -25,5 +25,5 @@ def test_of_an_earlier_restore(first_flags=()):
         assert found == "confirmed", f"it served {found!r}; the right folder is barred: {barred}"
 
 
-def control():
+def test_that_had_another_archive():
     test_of_an_earlier_restore(("--archive", Path("other").resolve()))

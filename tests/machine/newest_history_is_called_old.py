@@ -16,5 +16,5 @@ def test_after_adopting_a_new_history(spare="spare"):
     assert starts_on(server, server.folder, *usual), server.log()
 
 
-def control():
+def test_or_stay_with_it():
     test_after_adopting_a_new_history("archive")
