@@ -13,6 +13,3 @@
 **Cost.** One force of `.end` each time that the archive is opened.
 
 **Rejected.** Writing again all of any file that the end does not name. With the end lost, that would rewrite confirmed commits in place, where a power cut could tear them.
-
-**Since [KA6's fix](KA6-restore-hid-a-stall.md),** a restore after one failed write and a kill exits with 23, even if nothing was confirmed in between.
-The flag is set before commits go on, and nothing records that none did.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** A first header of several blocks, as a large database has, is still called damaged until a server starts. Nothing tells it from a damaged file of format 1, which may hold commits.
+**A header of several blocks** is tested by `Machine.torn_first_header.*`. A new `.end` records that its folder had no files. That tells such a header from a damaged file of format 1, which may hold commits.

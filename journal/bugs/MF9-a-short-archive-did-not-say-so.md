@@ -10,6 +10,8 @@ without `--archive` (MF9), and while a slow disk was being outrun (MF10).
 **Fix.** A server that cannot open a writer, or is given no archive, sets the flag in place. A writer sets it whenever a commit that it lacks
 has stopped waiting, and clears it only when none has.
 
+[The mark](NH5-the-end-could-not-be-marked.md) has since replaced the flag.
+
 **Tests.** `Cluster.full_archive.mf4_*`, `Machine.short_archives.mf9_*` and `ArchiveFiles.MF10*`.
 
 **Cost.** Two more uncontended locks for each write of the archive. A start without the archive waits up to 0.8 s for the flag.

@@ -1,5 +1,6 @@
 """A restore that a power cut ended can be run again, and one that had finished loses nothing."""
 
+import itertools
 import os
 import shutil
 import subprocess
@@ -8,6 +9,7 @@ from pathlib import Path
 from harness import (
     BIN,
     HANG_TIME,
+    Fault,
     Server,
     cli,
     cut_power,
@@ -17,6 +19,8 @@ from harness import (
     succeed,
     within,
 )
+
+WRONG_FOLDER = 15
 
 
 def back_up_many_pages():
@@ -61,6 +65,19 @@ def test_power_cut_once_some_pages_are_restored():
         again = cli("restore", "backup", target)
         assert again.returncode == 0, again.stderr
     expect_whole(server, target, objects)
+
+
+def test_killed_at_each_force():
+    succeed(Server().cli("backup", "backup"))
+    for forces in itertools.count():
+        killing = Fault("killed", forces).begin().launcher
+        if cli("restore", "backup", "target", launcher=killing).returncode >= 0:
+            break
+        if (verified := cli("verify", "target")).returncode != 0:
+            assert verified.returncode == WRONG_FOLDER, verified.stderr
+            succeed(cli("restore", "backup", "target"))
+        shutil.rmtree("target")
+    assert forces > 10
 
 
 def test_power_cut_during_a_restore():

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "api/connect/connect.hpp"
+#include "archive/mark.hpp"
 #include "archive/state.hpp"
 #include "engine/work.hpp"
 #include "operations/archive_fixture.hpp"
@@ -144,6 +145,8 @@ TEST_F(FaultyArchive, C1APowerCutTearsNothingThatWasForcedAndC3IsItsEnd) {
   faults.turn_on("stall");
   write("torn");
   ASSERT_TRUE(eventually([&] { return fs::file_size(file) > forced; }));
+  ASSERT_TRUE(
+      eventually([&] { return ArchiveMark::read(Directory(history_folder())).commit > last; }));
   server.kill();
   faults.turn_off("stall");
   std::string bytes = read_file(file);
@@ -151,7 +154,9 @@ TEST_F(FaultyArchive, C1APowerCutTearsNothingThatWasForcedAndC3IsItsEnd) {
   write_file(file, bytes.replace(torn, bytes.size(), noise(bytes.size() - torn)));
 
   EXPECT_THAT(run_strake({"verify", archive}), succeeds());
-  EXPECT_THAT(restore(), reaches(last));
+  const Ran restored = restore();
+  EXPECT_EQ(restored.code, 23) << "the torn commit was confirmed";
+  EXPECT_THAT(restored.out, testing::StartsWith(fmt::format("Restored commit {} ", last)));
   flip_byte(file, torn - 1);
   EXPECT_THAT(restore(), fails(corrupt, file)) << "rot in what was forced is no tear";
   flip_byte(file, torn - 1);

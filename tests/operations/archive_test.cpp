@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/mark.hpp"
 #include "archive/survey.hpp"
 #include "archive/writer.hpp"
 #include "backup/archive_reader.hpp"
@@ -177,14 +178,13 @@ TEST_F(ArchiveFiles, O5OneThatIsCutBetweenTwoWritesIsNoticed) {
 }
 
 TEST_F(ArchiveFiles, MF10SayThatTheyAreBehindWhileCommitsOutrunThem) {
-  source.confirmed = [] { return CommitNumber{2}; };
+  ArchiveMark{.commit = 2}.write(directory());
   ArchiveWriter writer(directory(), source, /*file_bytes=*/100 * block_size);
   writer.append(excerpt_after(0));
   EXPECT_THAT(verify(), prints(HasSubstr("was behind")));
-  writer.note_caught_up();
+  ArchiveMark{.commit = 1}.write(directory());  // As a primary may that has been replaced.
   EXPECT_THAT(verify(), prints(HasSubstr("was behind")));
   writer.append(excerpt_after(1));
-  writer.note_caught_up();
   EXPECT_THAT(verify(), prints(testing::Not(HasSubstr("was behind"))));
 }
 

@@ -88,11 +88,6 @@ bool ArchiveFence::is_later(const std::string& name) const {
   return name.starts_with(reign_prefix) && name > own_ && !name.starts_with(own_);
 }
 
-bool ArchiveFence::is_deposed() const {
-  return folder_ &&
-         std::ranges::any_of(folder_->list(), std::bind_front(&ArchiveFence::is_later, this));
-}
-
 void ArchiveFence::leave() const {
   if (folder_ && folder_->contains(own_)) folder_->rename(own_, own_ + left_suffix);
 }

@@ -22,8 +22,6 @@ class ArchiveFence {
   // then
   // go on in a new one.
   [[nodiscard]] Directory claim(const Directory& folder, bool for_backup = false);
-  // Whether a later primary has the folder that this one tried to claim.
-  [[nodiscard]] bool is_deposed() const;
   // Says that all this primary's writes are forced, and that it will make no more.
   void leave() const;
 

@@ -116,11 +116,7 @@ struct ArchiveEnd {
   // A cluster's primary confirms commits without forcing this, so a reader takes all that the tail
   // has. The last of that may never become durable. The next writer then leaves it out.
   bool lags = false;
-  // The writer failed and has not caught up, so later commits may have been confirmed without it.
-  bool behind = false;
-  static constexpr const char* behind_notice =
-      "The archive was behind when it was last written, so it may lack later commits that were "
-      "confirmed";
+  bool began_empty = false;  // The folder had no files when this was made.
 
   [[nodiscard]] bool needs_tail() const { return forced && (lags || forced->offset != file_size); }
   // Whether damage to a file lies in a write that was never known to be forced.

@@ -5,43 +5,51 @@ namespace {
 
 constexpr int rest_per_scrub = 20;
 constexpr Duration archive_lap = std::chrono::days(1);
+constexpr Duration newest_lap = std::chrono::seconds(5);  // Every later commit will need it.
 
 }  // namespace
 
-void ArchiveScrub::look(const Directory& folder, std::span<const CommitNumber> files) {
+void ArchiveScrub::look(const Directory& folder, std::span<const CommitNumber> sealed,
+                        Growing newest) {
   if (reading_.valid() && reading_.wait_for(Duration::zero()) == std::future_status::ready) {
     const Reading done = reading_.get();
     next_ = done.next;
     readings_[done.file] = done;
   }
   std::map<CommitNumber, Reading> needed;
-  for (const CommitNumber file : files) needed[file] = std::move(readings_[file]);
+  for (const CommitNumber file : sealed) needed[file] = std::move(readings_[file]);
+  needed.try_emplace(newest.file, std::move(readings_[newest.file]));
   readings_ = std::move(needed);
 
   const auto first =
       std::ranges::min_element(readings_, {}, [](const auto& entry) { return entry.second.again; });
   if (!reading_.valid() && first != readings_.end() &&
       LeaseClock::now() >= std::max(next_, first->second.again)) {
-    reading_ = std::async(std::launch::async, &ArchiveScrub::read, this, folder, first->first);
+    reading_ =
+        std::async(std::launch::async, &ArchiveScrub::read, this, folder, first->first, newest);
   }
   for (const auto& [file, last] : readings_) {
     if (last.failure) throw Error(*last.failure);
   }
 }
 
-ArchiveScrub::Reading ArchiveScrub::read(const Directory& folder, CommitNumber file) const {
+ArchiveScrub::Reading ArchiveScrub::read(const Directory& folder, CommitNumber file,
+                                         Growing newest) const {
+  const bool grows = file == newest.file;
   Reading reading{file};
   const Time began = LeaseClock::now();
   try {
     RecordReader records(folder, archive_file_name(file), archive_kind, /*unsealed=*/true);
-    while (!stopping_ && records.next<StoredRecord>()) {
+    while (!stopping_ && (!grows || records.end().offset < newest.forced) &&
+           records.next<StoredRecord>()) {
     }
   } catch (const Error& error) {
     reading.failure = error.what();
   }
   const Time now = LeaseClock::now();
   reading.next = now + (now - began) * rest_per_scrub;
-  reading.again = reading.failure ? now : now + archive_lap;  // A sound copy may be put back.
+  // After a failure, a sound copy may be put back.
+  reading.again = reading.failure ? now : now + (grows ? newest_lap : archive_lap);
   return reading;
 }
 

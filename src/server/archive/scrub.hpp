@@ -7,7 +7,7 @@
 
 namespace strake {
 
-// Reads the sealed files that a restore needs, to find rot while a backup can still make up for it.
+// Reads the files that a restore needs, to find rot while a backup can still make up for it.
 // It reads one at a time, on another thread, so that no commit waits.
 class ArchiveScrub {
  public:
@@ -16,8 +16,13 @@ class ArchiveScrub {
   ArchiveScrub& operator=(const ArchiveScrub&) = delete;
   ~ArchiveScrub() { stopping_ = true; }
 
+  struct Growing {
+    CommitNumber file = 0;
+    std::uint64_t forced = 0;
+  };
+
   // Call it now and then. Throws Error if one of the files failed its last reading.
-  void look(const Directory& folder, std::span<const CommitNumber> files);
+  void look(const Directory& folder, std::span<const CommitNumber> sealed, Growing newest);
 
  private:
   struct Reading {
@@ -27,7 +32,7 @@ class ArchiveScrub {
     Time again;
   };
 
-  [[nodiscard]] Reading read(const Directory& folder, CommitNumber file) const;
+  [[nodiscard]] Reading read(const Directory& folder, CommitNumber file, Growing newest) const;
 
   std::map<CommitNumber, Reading> readings_;
   Time next_;

@@ -23,28 +23,12 @@ SlotFile open_end(const Directory& folder, bool for_backup) {
   if (const std::string name = end_name_in(folder); name != archive_end_name) {
     folder.rename(name, archive_end_name);
   }
-  const Buffer initial = encode(ArchiveEnd{});
+  const Buffer initial = encode(ArchiveEnd{.began_empty = archived_files(folder).empty()});
   if (for_backup) SlotFile::replace_if_unreadable(folder, archive_end_name, initial);
   return {folder, archive_end_name, initial};
 }
 
 }  // namespace
-
-bool try_to_mark_behind(const Directory& folder) {
-  try {
-    const auto read = [&] { return SlotFile::read<ArchiveEnd>(folder, archive_end_name); };
-    auto end = read();
-    if (!end || end->behind) return true;
-    SlotFile file(folder, archive_end_name, encode(*end));
-    end = read().value_or(*end);  // A writer may have gone on until the lock was free.
-    end->behind = true;
-    file.write(encode(*end), /*with_twin=*/true);
-    file.force();
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
-}
 
 std::optional<Accounts> accounts_after(CommitNumber commit, std::optional<Accounts> accounts,
                                        const LogExcerpt& excerpt) {
@@ -68,7 +52,7 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
     try {
       if (for_backup ? resume_or_its_copy(after) : resume(after)) break;
     } catch (const DiskError&) {
-      if (!for_backup || can_be_mended(after)) throw;
+      if (!for_backup || (can_be_mended(after) && !is_whole_and_frozen(after))) throw;
       resume_unread(after);
       break;
     }
@@ -217,6 +201,20 @@ bool ArchiveWriter::can_be_mended(CommitNumber after) const {
   } catch (const Error&) {
     return false;
   }
+}
+
+// Whether the file can be neither written nor replaced, as if immutable, and is durable without the
+// tail.
+bool ArchiveWriter::is_whole_and_frozen(CommitNumber after) const {
+  const std::string name = archive_file_name(after);
+  const PrivateFile file(folder_, name, O_RDONLY);
+  if (!file.is_frozen()) return false;
+  file.force();
+  RecordReader records(folder_, name, archive_kind, /*unsealed=*/true);
+  const std::uint64_t needed = end_of_own_commits(read_tail(folder_, end_));
+  while (records.end().offset < needed && records.next<StoredRecord>()) {
+  }
+  return records.end().offset >= std::max(needed, end_.file_size);
 }
 
 // Leaves the newest file as it is, and goes on where the end says that it stops. If the end does
@@ -388,19 +386,6 @@ void ArchiveWriter::close() {
   folder_.remove(archive_tail_name);
 }
 
-void ArchiveWriter::try_to_note_behind() {
-  try {
-    note_behind(true);
-  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the first failure says more.
-  }
-}
-
-void ArchiveWriter::note_behind(bool behind) {
-  if (std::exchange(end_.behind, behind) == behind) return;
-  end_file_.write(encode(end_), /*with_twin=*/true);
-  end_file_.force();
-}
-
 // Adds the groups that follow commit `start`.
 void ArchiveWriter::add_news(const LogExcerpt& excerpt, CommitNumber start) {
   if (!current_ || excerpt.skipped) add_extents();
@@ -524,7 +509,6 @@ void ArchiveWriter::note_end() {
   end_.file_size = file_->end().offset;
   end_.forced = file_->forced();
   end_.lags = source_.replicated;
-  end_.behind |= lacks_confirmed();
   // While it writes again what was lost, a restore must still be told of the rest.
   if (*through_ >= end_.through.number) end_.through = id_of(*through_);
   if (accounts_.revision > end_.accounts.revision) end_.accounts = accounts_;

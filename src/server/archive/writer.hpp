@@ -20,12 +20,7 @@ struct ArchiveSource {
   std::function<void(const LogExcerpt::Entry&, const std::function<void(const GroupBytes&)>&)>
       read_before;
   bool replicated = false;  // So the end may lag. See ArchiveEnd::lags.
-  // The last commit that has stopped waiting for the archive.
-  std::function<CommitNumber()> confirmed = [] { return CommitNumber{0}; };
 };
-
-// Sets ArchiveEnd::behind for a server that has no writer. It needs no room. Says whether it could.
-[[nodiscard]] bool try_to_mark_behind(const Directory& folder);
 
 // Carries `accounts` through the excerpt, as far as the last change before the commit that follows
 // `commit`.
@@ -58,9 +53,6 @@ class ArchiveWriter {
   void tidy(bool all = false, std::launch policy = std::launch::async);
   // Forces the file, and removes the tail.
   void close();
-  // These set and clear ArchiveEnd::behind. The first is for after a failure, and does not throw.
-  void try_to_note_behind();
-  void note_caught_up() { note_behind(lacks_confirmed()); }
 
   [[nodiscard]] const Directory& folder() const { return folder_; }
   // The newest commit that it has, unless it is empty.
@@ -71,6 +63,8 @@ class ArchiveWriter {
   [[nodiscard]] std::optional<CommitNumber> current_file() const {
     return current_ ? std::optional(file_after_) : std::nullopt;
   }
+  // How much of that a restore cannot take from the tail.
+  [[nodiscard]] std::uint64_t forced_bytes() const { return known_forced_; }
 
  private:
   [[nodiscard]] bool resume(CommitNumber after);
@@ -81,6 +75,7 @@ class ArchiveWriter {
   [[nodiscard]] std::uint64_t end_of_own_commits(const SpareFrames& tail) const;
   void resume_unread(CommitNumber after);
   [[nodiscard]] bool can_be_mended(CommitNumber after) const;
+  [[nodiscard]] bool is_whole_and_frozen(CommitNumber after) const;
   void save_damaged(CommitNumber after, std::uint64_t from, const Damage& damage) const;
   [[nodiscard]] CommitId id_of(CommitNumber commit) const;
   // The commit after which the excerpt has news. Nothing while the log repeats, after a restart.
@@ -99,8 +94,6 @@ class ArchiveWriter {
   void pad();
   void force_file();
   void require_in_place() const;
-  [[nodiscard]] bool lacks_confirmed() const { return through_ < source_.confirmed(); }
-  void note_behind(bool behind);
   void note_resumed();
   void note_end();
   void force_end();

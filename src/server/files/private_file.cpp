@@ -163,6 +163,12 @@ void PrivateFile::copy_access(const Directory& folder, const std::string& name) 
   }
 }
 
+bool PrivateFile::is_frozen() const {
+  struct statx status{};
+  require(statx(descriptor_.get(), "", AT_EMPTY_PATH, 0, &status) == 0, "examine");
+  return (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_APPEND)) != 0;
+}
+
 void PrivateFile::let_owner_write() const {
   struct stat status{};
   require(fstat(descriptor_.get(), &status) == 0, "examine");

@@ -55,6 +55,8 @@ class PrivateFile {
   // Takes the owner, group and mode of the folder's file `name`, if there is one.
   void copy_access(const Directory& folder, const std::string& name) const;
   void let_owner_write() const;
+  // Whether it is immutable, or may only be appended to.
+  [[nodiscard]] bool is_frozen() const;
 
  private:
   void require(bool succeeded, std::string_view action) const;

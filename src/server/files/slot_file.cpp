@@ -68,24 +68,38 @@ std::string SlotFile::block_of(const Slot& slot) {
   return std::string(text_of(storage::seal(memory, slot, slot_seed)));
 }
 
+std::optional<SlotFile::Slot> SlotFile::slot_at(const PrivateFile& file, std::uint64_t offset,
+                                                bool* unreadable) {
+  std::array<std::byte, block_size> block{};
+  try {
+    std::ignore = file.read(block, offset);
+  } catch (const DiskError&) {
+    if (unreadable == nullptr) throw;
+    *unreadable = true;
+    return std::nullopt;
+  }
+  const auto payload = storage::unseal(block, slot_seed);
+  return payload ? std::optional(decode<Slot>(*payload)) : std::nullopt;
+}
+
 std::optional<SlotFile::Slot> SlotFile::newest_slot(const PrivateFile& file, bool* unreadable,
                                                     std::uint64_t from) {
   std::optional<Slot> newest;
   for (const std::uint64_t offset : {from, from + block_size}) {
-    std::array<std::byte, block_size> block{};
-    try {
-      std::ignore = file.read(block, offset);
-    } catch (const DiskError&) {
-      if (unreadable == nullptr) throw;
-      *unreadable = true;
-      continue;
-    }
-    const auto payload = storage::unseal(block, slot_seed);
-    if (!payload) continue;
-    auto slot = decode<Slot>(*payload);
-    if (!newest || slot.sequence > newest->sequence) newest = std::move(slot);
+    auto slot = slot_at(file, offset, unreadable);
+    if (slot && (!newest || slot->sequence > newest->sequence)) newest = std::move(slot);
   }
   return newest;
+}
+
+bool SlotFile::may_lack_last_write(const Directory& folder, const std::string& name) {
+  const PrivateFile file(folder, name, O_RDONLY);
+  bool unreadable = false;
+  return std::ranges::any_of(std::array<std::uint64_t, 2>{0, block_size},
+                             [&](std::uint64_t offset) {
+                               return !slot_at(file, offset, &unreadable) &&
+                                      !slot_at(file, twins_at + offset, &unreadable);
+                             });
 }
 
 // A twin is the later only if its own block was damaged, or a power cut lost that.

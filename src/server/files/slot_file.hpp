@@ -27,6 +27,10 @@ class SlotFile {
     report_damage(folder.path() / name);
   }
 
+  // Whether a block and its twin are both unsound, so that read() may give the value before the
+  // last.
+  [[nodiscard]] static bool may_lack_last_write(const Directory& folder, const std::string& name);
+
   // If the disk will not give a block, puts a new file in its place, with the other block's value
   // or else `initial`. That may undo the last write. Throws FolderInUse if it has a writer.
   static void replace_if_unreadable(const Directory& folder, const std::string& name,
@@ -47,6 +51,8 @@ class SlotFile {
     Buffer value;
   };
 
+  [[nodiscard]] static std::optional<Slot> slot_at(const PrivateFile& file, std::uint64_t offset,
+                                                   bool* unreadable);
   // Given `unreadable`, it passes a block that the disk will not give, and says so there.
   [[nodiscard]] static std::optional<Slot> newest_slot(const PrivateFile& file,
                                                        bool* unreadable = nullptr,

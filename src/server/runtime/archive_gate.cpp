@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration longest_start = 3s;
 constexpr Duration longest_backup_wait = 3s;
 constexpr Duration longest_change_wait = 2s;  // The change holds meanwhile, and no commit waits.
+constexpr Duration time_to_mark = 200ms;      // The last of a commit's wait.
 constexpr Duration longest_silence = 10s;
 // A commit that comes this soon after a wait may have been queued behind it.
 constexpr Duration straight_after = 100ms;
@@ -29,6 +30,20 @@ void end_problem(std::optional<std::string>& problem, const char* news) {
 }
 
 }  // namespace
+
+void ArchiveGate::mark_in(std::filesystem::path folder, ArchiveMark recovered) {
+  const MutexLock lock(mutex_);
+  check(!marker_, "a gate has one archive");
+  marker_ = std::make_unique<ArchiveMarker>(std::move(folder), recovered.revision);
+  marked_ = recovered.commit;
+  attempted_ = std::max(attempted_, recovered.commit);
+}
+
+void ArchiveGate::mark(std::unique_lock<std::mutex>& lock, ArchiveMark to, Duration patience) {
+  ArchiveMarker* const marker = marker_.get();
+  lock.unlock();
+  if (marker != nullptr) marker->raise(to, patience);
+}
 
 void ArchiveGate::open(CommitNumber recovered, std::uint64_t revision, bool clients_wait) {
   MutexLock lock(mutex_);
@@ -63,19 +78,33 @@ void ArchiveGate::on_force_ended() {
 
 void ArchiveGate::let_through(CommitNumber commit) {
   MutexLock lock(mutex_);
-  if (!open_ || commit <= let_through_) return;
+  if ((!open_ && !marker_) || commit <= std::max(let_through_, marked_)) return;
   const Time now = clock_.now();
-  const Time since = now - wait_ended_ < straight_after ? wait_began_ : now;
-  wait(lock, commit, since + longest_wait);
+  const Time deadline = (now - wait_ended_ < straight_after ? wait_began_ : now) + longest_wait;
+  if (open_) {
+    if (marker_ && !hold(lock, commit, deadline - time_to_mark))
+      marker_->raise({.commit = commit}, {});
+    wait(lock, commit, deadline);
+  }
   wait_began_ = now;
   wait_ended_ = clock_.now();
+  if (archived_ >= commit) return;
+  // One that the archive cannot have is enough to tell a restore. None waits for a slow disk.
+  const bool waits = std::exchange(marked_, commit) <= attempted_ && !archived_;
+  mark(lock, {.commit = commit}, waits ? deadline - wait_ended_ : Duration());
+}
+
+// Says whether it may go on.
+bool ArchiveGate::hold(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline) {
+  wanted_ = commit;
+  clock_.wake_all();
+  const auto is_free = [&]() STRAKE_REQUIRES(mutex_) { return !holding_ || archived_ >= commit; };
+  sleep_until(lock, deadline, is_free);
+  return is_free();
 }
 
 void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline) {
-  wanted_ = commit;
-  clock_.wake_all();
-  sleep_until(lock, deadline,
-              [&]() STRAKE_REQUIRES(mutex_) { return !holding_ || archived_ >= commit; });
+  std::ignore = hold(lock, commit, deadline);
   let_through_ = commit;
   if (archived_ >= commit || closed_) return;
   holding_ = false;
@@ -84,11 +113,15 @@ void ArchiveGate::wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, 
 
 std::optional<std::string> ArchiveGate::let_change_through(std::uint64_t revision) {
   MutexLock lock(mutex_);
-  if (!open_ || wait_for_change(lock, revision, now() + longest_change_wait)) {
-    return std::nullopt;
+  const Time deadline = now() + longest_change_wait;
+  std::optional<std::string> why;
+  if (open_) {
+    if (wait_for_change(lock, revision, deadline)) return std::nullopt;
+    note_silence();
+    why = stuck_.value_or("the archive is behind");
   }
-  note_silence();
-  return stuck_.value_or("the archive is behind");
+  mark(lock, {.revision = revision}, deadline - now());
+  return why;
 }
 
 // Says whether the archive has it.
@@ -158,11 +191,6 @@ bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
   return !closed_;
 }
 
-CommitNumber ArchiveGate::last_let_through() {
-  const MutexLock lock(mutex_);
-  return let_through_;
-}
-
 std::uint64_t ArchiveGate::announced() {
   const MutexLock lock(mutex_);
   return announced_;
@@ -184,6 +212,11 @@ void ArchiveGate::on_backup_noted(CommitNumber commit) {
   const MutexLock lock(mutex_);
   if (backup_ == commit) backup_.reset();
   clock_.wake_all();
+}
+
+void ArchiveGate::on_attempt(CommitNumber through) {
+  const MutexLock lock(mutex_);
+  attempted_ = std::max(attempted_, through);
 }
 
 void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool quick) {

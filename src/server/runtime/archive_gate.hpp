@@ -3,6 +3,7 @@
 
 #include "base/mutex.hpp"
 #include "core/host_services.hpp"
+#include "runtime/archive_marker.hpp"
 #include "store/log_tail.hpp"
 
 namespace strake::server {
@@ -48,6 +49,9 @@ class ArchiveGate final : public storage::LogTail::Listener {
   void on_backup(CommitNumber commit);
   void add_to(core::HostReport& report);
 
+  // From now on, it marks in the history's folder what it lets through that the archive lacks,
+  // even if it is never opened.
+  void mark_in(std::filesystem::path folder, ArchiveMark recovered);
   // There is an archive. It is given a moment to catch up with the commit and the accounts that
   // were recovered.
   void open(CommitNumber recovered, std::uint64_t revision, bool clients_wait = false);
@@ -56,7 +60,6 @@ class ArchiveGate final : public storage::LogTail::Listener {
   // The rest is for the archiver. This waits for `rest` to pass, a backup, close() or, if it is
   // `eager`, a commit or a change. Says whether to go on.
   [[nodiscard]] bool wait_for_work(Duration rest, bool eager);
-  [[nodiscard]] CommitNumber last_let_through();
   // How many backups have been announced.
   [[nodiscard]] std::uint64_t announced();
   // That many need wait no longer.
@@ -64,6 +67,8 @@ class ArchiveGate final : public storage::LogTail::Listener {
   // The commit of the newest backup that it has not taken note of.
   [[nodiscard]] std::optional<CommitNumber> backup();
   void on_backup_noted(CommitNumber commit);
+  // The archive may come to have this commit, even if its write fails.
+  void on_attempt(CommitNumber through);
   // The archive has all the log up to `through` and `revision`. `quick` says that it could keep
   // pace with commits.
   void on_archived(CommitNumber through, std::uint64_t revision, bool quick);
@@ -81,10 +86,15 @@ class ArchiveGate final : public storage::LogTail::Listener {
       STRAKE_REQUIRES(mutex_) {
     while (!done() && now() < deadline) clock_.sleep(lock, deadline);
   }
+  [[nodiscard]] bool hold(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline)
+      STRAKE_REQUIRES(mutex_);
   void wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline)
       STRAKE_REQUIRES(mutex_);
   [[nodiscard]] bool wait_for_change(std::unique_lock<std::mutex>& lock, std::uint64_t revision,
                                      Time deadline) STRAKE_REQUIRES(mutex_);
+  // It lets the lock go for good.
+  void mark(std::unique_lock<std::mutex>& lock, ArchiveMark to, Duration patience)
+      STRAKE_REQUIRES(mutex_);
   void note_silence() STRAKE_REQUIRES(mutex_);
 
   Clock real_clock_;
@@ -107,6 +117,10 @@ class ArchiveGate final : public storage::LogTail::Listener {
   std::uint64_t announced_ STRAKE_GUARDED_BY(mutex_) = 0;  // Both count backups.
   std::uint64_t prepared_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::optional<CommitNumber> backup_ STRAKE_GUARDED_BY(mutex_);
+
+  std::unique_ptr<ArchiveMarker> marker_ STRAKE_GUARDED_BY(mutex_);  // It is set only once.
+  CommitNumber marked_ STRAKE_GUARDED_BY(mutex_) = 0;
+  CommitNumber attempted_ STRAKE_GUARDED_BY(mutex_) = 0;
 
   core::HostReport::Archive status_ STRAKE_GUARDED_BY(mutex_);
   std::optional<CommitNumber> counted_gap_ STRAKE_GUARDED_BY(mutex_);

@@ -6,7 +6,6 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/link.hpp"
-#include "net/threads.hpp"
 #include "runtime/archiver.hpp"
 
 namespace strake::server {
@@ -44,19 +43,22 @@ std::optional<std::string> lack_of_archive(ArchiveGate& gate, const Folder& fold
       link_path(folder.directory()).string());
 }
 
-void note_run_without_archive(const Folder& folder, std::uint64_t history) {
-  const ArchiveLink link = read_link(folder.directory());
-  if (!link.is_own || link.archive.empty()) return;
-  const auto task = std::make_shared<std::packaged_task<void()>>([link, history] {
-    const Directory archived(link.archive / history_folder_name(history));
-    constexpr int most_tries = 5;  // The last primary may be leaving.
-    for (int tries = 1; !try_to_mark_behind(archived) && tries < most_tries; ++tries) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    }
+void mark_what_archive_lacks(ArchiveGate& gate, const std::optional<std::filesystem::path>& named,
+                             const Folder& folder, const Store& store) {
+  const auto archive = named ? absolute(*named) : read_link(folder.directory()).archive;
+  if (archive.empty()) return;
+  gate.mark_in(archive / history_folder_name(store.history()),
+               {store.epochs().back().after, mark_of(store.accounts()).revision});
+}
+
+void announce_change(const Folder& folder, std::uint64_t history, std::uint64_t revision) {
+  if (!has_archive(folder.directory())) return;
+  // If it fails, so does catch_up_archive(), which says why.
+  const net::Errand<> marking("strake-mark", [database = folder.directory(), history, revision] {
+    ArchiveMark{.revision = revision}.write(
+        Directory(linked_archive(database) / history_folder_name(history)));
   });
-  const auto done = task->get_future();
-  auto thread = net::start_thread("strake-archive", [task] { (*task)(); });
-  if (done.wait_for(ArchiveGate::longest_wait) != std::future_status::ready) thread.detach();
+  std::ignore = marking.ends_within(std::chrono::seconds(2));
 }
 
 StoreOptions with_log_kept_for_archive(const Folder& folder, StoreOptions options) {
@@ -95,7 +97,7 @@ void catch_up_archive(const Folder& folder, Store& store, const OnUnarchived& on
 
 std::optional<std::string> await_archive(ArchiveGate& gate, const Folder& folder,
                                          std::uint64_t revision) {
-  if (gate.is_open()) return gate.let_change_through(revision);
+  if (auto why = gate.let_change_through(revision); gate.is_open()) return why;
   try {
     if (!may_have_archive(folder)) return std::nullopt;
   } catch (const Error& error) {

@@ -17,12 +17,14 @@ void note_archive(const Folder& folder, const std::filesystem::path& archive,
 [[nodiscard]] bool surely_has_archive(const Folder& folder);
 // The problem of a server that was not given the archive which its folder has.
 [[nodiscard]] std::optional<std::string> lack_of_archive(ArchiveGate& gate, const Folder& folder);
-// For such a server: lets a restore know, unless another server is writing the archive. It waits
-// only a moment for that.
-void note_run_without_archive(const Folder& folder, std::uint64_t history);
+// For a server that is about to serve. With none `named`, it is the folder's archive, if any.
+void mark_what_archive_lacks(ArchiveGate& gate, const std::optional<std::filesystem::path>& named,
+                             const Folder& folder, const Store& store);
 
 // For a command that opens the store, so that it lets no log go that the archive lacks.
 [[nodiscard]] StoreOptions with_log_kept_for_archive(const Folder& folder, StoreOptions options);
+// For such a command, before its change: lets a restore know, in case the command is killed.
+void announce_change(const Folder& folder, std::uint64_t history, std::uint64_t revision);
 // For such a command, once its change is durable: archives the log as a server would. If the
 // archive's disk has stopped answering, it tells `on_unarchived` and then waits for that disk.
 void catch_up_archive(const Folder& folder, Store& store, const OnUnarchived& on_unarchived);

@@ -38,8 +38,7 @@ Archiver::Archiver(Setup setup, RevocableRef<Store> store, ArchiveGate& gate, Al
               .extents = store_->recovered_extents(),
               .read_before = [this](const auto& entry,
                                     const auto& each) { store_->tail().read_before(entry, each); },
-              .replicated = setup_.reign.has_value(),
-              .confirmed = [this] { return gate_.last_let_through(); }},
+              .replicated = setup_.reign.has_value()},
       pedigree_(pedigree_of(setup_.database, source_.history, store_->accounts())),
       newest_accounts_(mark_of(store_->accounts())) {}
 
@@ -87,7 +86,6 @@ bool Archiver::try_to_catch_up(bool last) {
     throw;
   } catch (const std::exception& error) {
     if (dynamic_cast<const storage::LeftBehind*>(&error) != nullptr) unwritten_.reset();
-    if (writer_ && dynamic_cast<const DiskError*>(&error) != nullptr) writer_->try_to_note_behind();
     writer_.reset();
     gate_.on_failure(error.what());
     return false;
@@ -107,7 +105,6 @@ void Archiver::catch_up(bool last) {
       throw ForeignArchive(writer_->folder(), writer_->through().value());
     }
     if (setup_.tail_bytes > 0 && !more) writer_->use_tail(setup_.tail_bytes);
-    if (!more || gate_.last_let_through() > 0) writer_->note_caught_up();
     const bool surveying = began >= survey_due_;
     if (surveying) survey();
     gate_.on_archived(*writer_->through(), writer_->revision(),
@@ -185,22 +182,12 @@ void Archiver::open() {
     attendance_ = std::move(attendance);
   }
   const Directory folder = archive.make_child(name);
-  open_writer(folder);
+  writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
+                  /*for_backup=*/gate_.announced() > afresh_for_);
   survey_.emplace(folder, source_.history);
   if (state_->place != ArchiveState::place_of(setup_.archive)) survey_->force_all();
   if (!state_->needed_from) need_all_of(folder);
   survey_due_ = {};
-}
-
-void Archiver::open_writer(const Directory& folder) {
-  try {
-    writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
-                    /*for_backup=*/gate_.announced() > afresh_for_);
-  } catch (const DiskError&) {
-    if (setup_.serves && !(fence_ && fence_->is_deposed()))
-      std::ignore = try_to_mark_behind(folder);
-    throw;
-  }
 }
 
 // For a database that knows of no backup.
@@ -267,6 +254,7 @@ void Archiver::await_log() {
 }
 
 void Archiver::write(const LogExcerpt& excerpt) {
+  gate_.on_attempt(excerpt.through());
   if (const auto had = writer_->through();
       (had || excerpt.skipped) && had.value_or(0) < excerpt.after) {
     gate_.on_gap(excerpt.after);
@@ -303,7 +291,8 @@ void Archiver::survey() {
           "it; put back any files that were moved, or take a new backup",
           *gap);
     } else if (setup_.slow_work == std::launch::async) {
-      scrub_.look(writer_->folder(), survey_->unread());
+      scrub_.look(writer_->folder(), survey_->unread(),
+                  {writer_->current_file().value(), writer_->forced_bytes()});
     }
   } catch (const Error& error) {
     problem = fmt::format("the archive may have a gap, as {}; take a new backup", error.what());

@@ -49,7 +49,6 @@ class Archiver {
   void load_state();
   [[nodiscard]] bool try_to_load_state();
   void open();
-  void open_writer(const Directory& folder);
   [[nodiscard]] Directory take_over(const Directory& folder);
   void make_up_for_earlier_releases(const Directory& folder);
   void need_all_of(const Directory& folder);

@@ -186,11 +186,10 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
     std::optional<ArchiverThread> archiver;
     if (options.archive) {
       archiver.emplace(*options.archive, folder, store, server_health.archive(), alarm);
-    } else {
-      note_run_without_archive(folder, store.history());
     }
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();
+    mark_what_archive_lacks(server_health.archive(), options.archive, folder, store);
     Engine engine(folder, store, options.store, workers_within(file_limit), server_health, alarm);
     AccountService account_service(folder, store, std::move(accounts), engine.host(), server_health,
                                    alarm);

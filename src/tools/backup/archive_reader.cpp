@@ -99,15 +99,52 @@ bool read_file(ArchiveFileReader& reader, CommitId& reached, Runs& runs, std::ui
 ArchiveReader::ArchiveReader(Directory folder, std::uint64_t history)
     : folder_(std::move(folder)), history_(history) {
   try {
+    mark_ = ArchiveMark::read(folder_);
+  } catch (const Error&) {
+    mark_error_ = std::current_exception();
+  }
+  try {
     end_ = SlotFile::read<ArchiveEnd>(folder_, end_name_in(folder_));
     if (end_) tail_ = read_tail(folder_, *end_);
+    end_is_doubtful_ = may_end_later();
   } catch (const DiskError& error) {
     end_error_ = error.what();  // Its other block may be the older, so neither counts.
   }
   has_end_file_ = end_.has_value();
+  began_empty_ = end_ && end_->began_empty;
   files_ = archived_files(folder_);
   if (end_ && end_->file_size == 0) end_.reset();  // Nothing has been noted in it yet.
   if (!has_end_file_ && !end_error_) salvage_tail();
+}
+
+// Whether the end may have lost its last write, and only the tail goes further.
+bool ArchiveReader::may_end_later() const {
+  if (!end_ || !end_->forced || !SlotFile::may_lack_last_write(folder_, end_name_in(folder_))) {
+    return false;
+  }
+  const SpareFrames all = read_tail(folder_, {.forced = end_->forced, .lags = true});
+  const std::string newest = archive_file_name(end_->file_after);
+  return all.bytes.size() > tail_.bytes.size() && folder_.contains(newest) &&
+         all.offset + all.bytes.size() > PrivateFile(folder_, newest, O_RDONLY).size();
+}
+
+std::optional<std::string> ArchiveReader::shortfall(CommitNumber reached) const {
+  try {
+    if (mark_error_) std::rethrow_exception(mark_error_);
+  } catch (const Error& error) {
+    return fmt::format("Nothing tells whether the archive is whole, since {}", error.what());
+  }
+  if (mark_.commit > reached) {
+    return fmt::format(
+        "The archive was behind when it was last written, so it lacks commits {} to {}, and "
+        "perhaps more",
+        reached + 1, mark_.commit);
+  }
+  if (!end_is_doubtful_) return std::nullopt;
+  return fmt::format(
+      "{0} is damaged, and the archive's tail has later commits that may have been confirmed. To "
+      "have a restore name them, remove that file from a copy of the archive",
+      (folder_.path() / archive_end_name).string());
 }
 
 // With no end to say how much of the tail counts, it takes all that carries the newest file on.
@@ -139,6 +176,7 @@ std::pair<CommitNumber, CommitNumber> ArchiveReader::verify(const OnProgress& pr
   CommitId reached{begin};
   walk(files_, reached, Tolerate::nothing, [](const ArchiveRecord&) { return true; }, progress);
   if (tail_.unread) throw DiskError(tail_.unread->error);
+  if (mark_error_) std::rethrow_exception(mark_error_);
   const bool superseded = end_ && end_->accounts.revision > 0;
   if (!superseded && !released_accounts() && end_ && end_->has_released_accounts) {
     throw Corrupt(fmt::format("{} is missing. Use a whole copy", released_accounts_path()));
@@ -209,6 +247,9 @@ std::vector<ArchiveRecord> ArchiveReader::last_accounts(std::vector<std::string>
     if (end_error_) throw DiskError(*end_error_);
     if (!found.empty()) require_end_file(last_commit().value_or(DatedCommit{}).number);
     require_last_change(revision);
+    if (revision > 0 && revision < mark_.revision) {
+      doubts.emplace_back("a change to the accounts may not have reached the archive");
+    }
   } catch (const Error& error) {
     doubts.emplace_back(error.what());
   }
@@ -407,8 +448,9 @@ bool ArchiveReader::is_torn_write(CommitNumber file, std::uint64_t offset) const
   if (end_) return end_->is_torn_write(file, offset);
   if (file != files_.back()) return false;
   const PrivateFile newest(folder_, archive_file_name(file), O_RDONLY);
-  // The end is blank until the first file's header has been forced, in a block without commits.
-  const bool only_header = has_end_file_ && files_.size() == 1 && newest.size() == block_size;
+  // The end is blank until the first file's header has been forced, in blocks without commits.
+  const bool only_header =
+      has_end_file_ && files_.size() == 1 && (began_empty_ || newest.size() == block_size);
   return only_header || ends_unwritten(newest, offset);
 }
 

@@ -1,5 +1,5 @@
 #pragma once
-#include "archive/format.hpp"
+#include "archive/mark.hpp"
 #include "store/store.hpp"
 
 namespace strake::backup {
@@ -22,6 +22,11 @@ class ArchiveReader {
   void read(CommitId from, const Visit& visit, const OnProgress& progress) const;
   // Gives whatever commits can be read from `from` on, ascending, past any gap or damage.
   void skim(CommitNumber from, const std::function<void(const WholeCommit&)>& each) const;
+
+  // Why there may have been confirmed commits after `reached`, where a reading has ended.
+  [[nodiscard]] std::optional<std::string> shortfall(CommitNumber reached) const;
+  // Release 0.1 did not.
+  [[nodiscard]] bool records_its_end() const { return has_end_file_; }
 
   struct DatedCommit {
     CommitNumber number = 0;
@@ -52,6 +57,7 @@ class ArchiveReader {
 
   ArchiveReader(Directory folder, std::uint64_t history);
   void salvage_tail();
+  [[nodiscard]] bool may_end_later() const;
   [[nodiscard]] static std::span<const CommitNumber> files_from(
       CommitNumber commit, std::span<const CommitNumber> among);
   [[nodiscard]] std::span<const CommitNumber> files_after(
@@ -81,10 +87,14 @@ class ArchiveReader {
 
   Directory folder_;
   std::uint64_t history_;
+  ArchiveMark mark_;
+  std::exception_ptr mark_error_;
+  bool end_is_doubtful_ = false;
   std::optional<ArchiveEnd> end_;  // Read before the files are listed, as a server may be adding.
   SpareFrames tail_;
   std::optional<CommitNumber> last_certain_;  // If the tail was salvaged: the last in a file.
   bool has_end_file_ = false;
+  bool began_empty_ = false;
   std::optional<std::string> end_error_;  // Why the disk would not give that file.
   std::vector<CommitNumber> files_;
 };

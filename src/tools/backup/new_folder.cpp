@@ -102,6 +102,8 @@ NewFolder::NewFolder(const fs::path& path)
   marker_.truncate(0);
 }
 
+bool NewFolder::is_unfinished(const Directory& folder) { return folder.contains(marker); }
+
 RecordWriter NewFolder::make_file(const std::string& name, FileKind kind) {
   if (!directory_.contains(name)) expect({name});  // Another's is refused, and must stay.
   return {directory_, name, kind};

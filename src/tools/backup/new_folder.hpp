@@ -20,6 +20,9 @@ class NewFolder {
   NewFolder& operator=(const NewFolder&) = delete;
   ~NewFolder();
 
+  // Whether a command is filling it, or was stopped as it did.
+  [[nodiscard]] static bool is_unfinished(const Directory& folder);
+
   [[nodiscard]] const std::filesystem::path& path() const { return directory_.path(); }
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] RecordWriter make_file(const std::string& name, FileKind kind);

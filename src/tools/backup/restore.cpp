@@ -189,9 +189,10 @@ std::optional<ArchiveReader> open_archive(const RestoreOptions& options, std::ui
                   options.archive->string(), history));
 }
 
-std::optional<std::string> shortfall_of(const ArchiveReader& archive, CommitNumber backup) {
+std::optional<std::string> shortfall_of(const ArchiveReader& archive, CommitNumber backup,
+                                        CommitNumber reached) {
+  if (auto shortfall = archive.shortfall(reached)) return shortfall;
   const auto& end = archive.end();
-  if (end && end->behind) return ArchiveEnd::behind_notice;
   if (!end || end->through.number >= backup) return std::nullopt;
   const CommitNumber last = archive.last_commit().value_or(ArchiveReader::DatedCommit{}).number;
   if (last >= backup) return std::nullopt;
@@ -234,7 +235,15 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
     restorer.look_ahead(options.archive.value(), *archive);
   }
   Restored restored = restorer.finish();
-  if (archive && !until) restored.shortfall = shortfall_of(*archive, backup.commit().number);
+  if (archive && !until) {
+    restored.shortfall = shortfall_of(*archive, backup.commit().number, restored.commit);
+    if (!archive->records_its_end()) {
+      restored.warnings.push_back(
+          fmt::format("an archive of release 0.1 does not record where it ends, so check that "
+                      "commit {} was the last",
+                      restored.commit));
+    }
+  }
   for (const auto& revision : backup.left_out()) restored.warnings.push_back(revision.warning());
   return restored;
 }

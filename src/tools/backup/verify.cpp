@@ -5,9 +5,11 @@
 #include "archive/link.hpp"
 #include "archive/succession.hpp"
 #include "backup/dating.hpp"
+#include "backup/new_folder.hpp"
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
 #include "folder/member_file.hpp"
+#include "net/errand.hpp"
 #include "store/posix_disk.hpp"
 #include "store/state/root.hpp"
 
@@ -18,6 +20,7 @@ namespace fs = std::filesystem;
 
 // They take turns to wait for the disk and to compute checksums.
 constexpr std::size_t threads = 8;
+constexpr std::chrono::seconds archive_patience{10};
 
 std::string verify_backup(const fs::path& path, const OnProgress& progress) {
   const BackupReader backup(path);
@@ -53,15 +56,18 @@ std::string verify_archive(const fs::path& path, std::uint64_t history,
   }
   if (!archive) return {};
   const auto [after, through] = archive->verify(progress);
-  const bool behind = archive->end() && archive->end()->behind;
+  const auto shortfall = archive->shortfall(through);
   return fmt::format("ok: an archive of history {:016x} from commit {} to commit {}\n{}", history,
-                     after, through, behind ? fmt::format("{}\n", ArchiveEnd::behind_notice) : "");
+                     after, through, shortfall ? *shortfall + "\n" : "");
 }
 
 void require_not_replaced(const Folder& folder, std::uint64_t history) {
   const fs::path archive = read_link(folder.directory()).archive;
+  if (archive.empty()) return;
+  const net::Errand<> inquiry("strake-inquiry",
+                              [=] { require_still_live(Directory(archive), history); });
   try {
-    if (!archive.empty()) require_still_live(Directory(archive), history);
+    if (inquiry.ends_within(archive_patience)) inquiry.result();
   } catch (const Superseded& proof) {
     throw Halted(fmt::format("{}, so {} is an old disk, which `strake serve` refuses", proof.what(),
                              folder.path().string()));
@@ -95,7 +101,7 @@ std::string verify(const fs::path& path, const OnProgress& progress) {
     if (holds_backup(folder)) found += verify_backup(path, progress);
     const auto has = [&](const char* part) { return folder.contains(part); };
     if (std::ranges::any_of(std::array{"state", "pages", "keys.json"}, has)) {
-      Folder::require_keys(folder);
+      if (!NewFolder::is_unfinished(folder)) Folder::require_keys(folder);
       found += verify_database(path, progress);
     }
     for (const std::uint64_t history : archived_histories(folder)) {

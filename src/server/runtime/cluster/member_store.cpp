@@ -63,9 +63,9 @@ void MemberStore::serve(PrimaryLease& primary_lease) {
   if (resources_.options.archive) {
     archiving_ = std::make_shared<Archiving>(resources_, store_, primary_lease, server_health_);
     if (archiving_->alarm.sounded()) return;
-  } else {
-    note_run_without_archive(resources_.folder, store_.history());
   }
+  mark_what_archive_lacks(server_health_->archive(), resources_.options.archive, resources_.folder,
+                          store_);
   core::Settings settings = core_settings(resources_.folder.keys(), resources_.options.store);
   settings.old_leases_ended = true;
   service_ = std::make_unique<ServiceHost>(

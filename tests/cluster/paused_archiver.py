@@ -51,7 +51,3 @@ def test_with_no_room_for_the_copy(fault=signal.SIGSTOP):
     for machine in *others, first:
         machine.kill()
     expect_whole_or_warned("confirmed")
-
-
-def control():
-    test_to_a_member_without_the_archive(signal.SIGKILL)

@@ -8,7 +8,3 @@ def test_after_a_run_with_no_commit(with_archive=False):
     serve_instead(server, server.folder, *(server.flags if with_archive else ()))
     server.stop()
     assert (done := restore("restored")).returncode == 0, f"{done.returncode}: {done.stderr}"
-
-
-def control():
-    test_after_a_run_with_no_commit(with_archive=True)

@@ -21,7 +21,3 @@ def test_of_a_sound_folder(fault=hang):
     fault(b"archive")
     verify = [BIN / "strake", "verify", server.folder]
     expect_good_end(subprocess.Popen(verify, stdout=subprocess.PIPE, text=True), 20)
-
-
-def control():
-    test_of_a_sound_folder(lambda folder: None)

@@ -18,7 +18,3 @@ def test_while_it_runs(places=(MIB,)):
     if not within(20, lambda: "damaged" in server.health()):
         server.kill()
         assert (done := restore("restored")).returncode == 0, done.stderr
-
-
-def control():
-    test_while_it_runs(())

@@ -13,7 +13,3 @@ def test_that_was_adopted(move=("cp", "-a")):
     put(server, "confirmed")
     server.kill()
     expect_whole_or_warned("confirmed")
-
-
-def control():
-    test_that_was_adopted(("mv",))

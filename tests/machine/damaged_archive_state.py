@@ -16,7 +16,3 @@ def test_though_the_archive_is_sound(damaged=True):
     time.sleep(3)
     server.kill()
     expect_whole_or_warned("confirmed")
-
-
-def control():
-    test_though_the_archive_is_sound(damaged=False)
