@@ -13,5 +13,17 @@ database then refused to open, since its log ended before its mark.
 
 **Cost.** One `statx` for each force of the log. It was not timed here.
 
-**What it cannot see.** A commit between `mv`'s copy of the segment and its removal. A server cannot know who has read its files,
-so the manual now says to stop it first. The next start still refuses that log.
+## Between the copy and the removal
+
+A commit after `mv` had copied the segment, and before it removed it, was confirmed and then lost. A server cannot know who has read its files.
+But its memory has all unfolded redo.
+
+**Fix.** A single server looks for its last segment each second, and stops if that has gone. However it then stops, it folds all redo and writes a checkpoint
+that needs no log. `adopt` adds the empty segments that the copy lacks, if the mark shows that nothing was confirmed past the checkpoint.
+
+**Tests.** `Machine.move_of_the_log.*`, which fail without the fix.
+
+**Cost.** One open a second. An archive that was behind gets a gap.
+
+**Left.** The commit's only copy has been deleted, so it is still lost if the server is killed first, has no room to fold, or takes over its 60 s to stop.
+The next start then refuses the log.

@@ -219,6 +219,7 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
     spdlog::info("stopping");
   }
   mark_if_behind(folder, alarm);
+  alarm.guard([&] { store.outlive_log(); });
   alarm.rethrow_if_sounded();
   store.close();
   return true;

@@ -61,6 +61,7 @@ struct Maintenance::Tally {
 // While space is short, one thread works at a time. Only then can a step that gets nothing done
 // conclude that nothing can be.
 bool Maintenance::step() {
+  require_log();
   read_doubtful_sectors();
   const bool eager = space_.wants_room();
   const bool alone = ++stepping_ == 1;
@@ -366,6 +367,33 @@ Progress Maintenance::record_log_end() {
     log_end_recorded_ = now;
   }
   return Progress::none;
+}
+
+bool Maintenance::log_was_removed() const {
+  if (checkpoints_.root().member) return false;
+  const std::uint64_t last = excess(log_.forced(), 1);
+  return !segments_.find(last / segments_.size()) && last >= segments_.begin();  // Or retired.
+}
+
+// An idle server must stop too, while its memory still has what the log had.
+void Maintenance::require_log() {
+  const Time now = disk_.steady_now();
+  if (now - log_seen_.load() < log_end_period) return;
+  log_seen_ = now;
+  if (log_was_removed()) {
+    throw DiskError(disk_.path(Segments::folder) + " was moved or removed while it was in use");
+  }
+}
+
+void Maintenance::store_all(const ReplayPoint& end) {
+  // A checkpoint that failed has kept its turn, and none may follow it (S4).
+  checkpointing_.take([&] {
+    while (cleaner_.fold(options_.batch_bytes) == Progress::some) {
+    }
+    const bool stored = contents_.backlog.cleaned().commit == end.commit &&
+                        checkpoints_.write(end, log_, options_.receipts_per_file);
+    return stored ? Progress::some : Progress::none;
+  });
 }
 
 // For a database that came to a full disk before it had room in each folder. Says whether the

@@ -27,6 +27,10 @@ class Maintenance {
   [[nodiscard]] bool try_record_log_end();
   // Writes a checkpoint. It is no progress if another is under way.
   [[nodiscard]] Progress checkpoint_now();
+  // Whether a single server's log lacks the file that it wrote last.
+  [[nodiscard]] bool log_was_removed() const;
+  // Folds all redo, and has recovery begin at `end`, if there is room. No other thread may work.
+  void store_all(const ReplayPoint& end);
   [[nodiscard]] std::uint64_t scrubbed_pages() const { return scrub_.pages_checked(); }
   // Grows the page file towards the room that it should keep.
   Progress reserve_pages();
@@ -89,6 +93,7 @@ class Maintenance {
   Progress checkpoint(bool eager);
   Progress draft_checkpoint();
   Progress record_log_end();
+  void require_log();
 
   Disk& disk_;
   const StoreOptions options_;
@@ -104,6 +109,7 @@ class Maintenance {
   Holds holds_{disk_, segments_, options_.held_log_bytes};
   std::uint64_t cleaned_at_checkpoint_;
   Time log_end_recorded_ = disk_.steady_now();
+  std::atomic<Time> log_seen_ = disk_.steady_now();
   Time refusals_aged_ = disk_.steady_now();
   Time checkpointed_ = disk_.steady_now();
   Time drafted_;

@@ -152,6 +152,13 @@ void Store::close() {
   });
 }
 
+void Store::outlive_log() {
+  State& state = *state_;
+  if (!state.maintenance.log_was_removed()) return;
+  for (Group& group : state.take_unindexed()) state.contents.apply(group, true);
+  state.maintenance.store_all({state.forced_commit, state.confirmed_end});
+}
+
 Admission Store::import_pages(std::span<const std::pair<PageId, Page>> pages) {
   return state_->unless_failed(
       [&] { return storage::import_pages(pages, state_->contents, state_->space); });

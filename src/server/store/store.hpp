@@ -226,6 +226,9 @@ class Store {
   void draw_ids();
   // Caps the log and records where it ends. For a clean stop, once no other thread writes.
   void close();
+  // If the log's files have been removed, as by a move to another disk, a copy of them may lack the
+  // last commits. This then stores all in pages. Once no other thread writes, even after a failure.
+  void outlive_log();
   // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found
   // any. After it throws, stop the server.
   bool clean();

@@ -39,6 +39,19 @@ void lengthen_page_file(Disk& disk) {
   }
 }
 
+// A copy of the log may lack its last files. If the checkpoint has every commit, they held nothing.
+void complete_unneeded_log(Disk& disk, const Root& root) {
+  const std::uint64_t resume = root.replay.resume.address;
+  const std::uint64_t marked = marked_log_end(disk, root.parts_marked);
+  const bool marks_each_commit = root.parts_marked && !root.member && format_of(disk) >= 5;
+  if (!marks_each_commit || std::max(marked, root.log_end) > resume ||
+      holds_nothing(disk, Segments::folder))
+    return;
+  for (Segments segments(disk, root.identity, resume); segments.writable_end() <= resume;) {
+    if (!segments.extend(false)) return;  // The next start names any file that it needs.
+  }
+}
+
 }  // namespace
 
 void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options,
@@ -92,6 +105,7 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
     }
     disk.force_folder(folder);
   }
+  if (!is_original(disk, found.parts_marked)) complete_unneeded_log(disk, found);
   const auto file = open_existing(disk, root_name);
   if (new_history) {
     // The marks come last, so that a crash leaves a copy that is still not served.

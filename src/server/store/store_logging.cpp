@@ -35,6 +35,7 @@ Group Store::State::write_group(std::vector<LogRecord> records) {
          !unless_failed([&] { return maintenance.try_record_log_end(); })) {
     std::this_thread::yield();
   }
+  confirmed_end = group.end;
   return group;
 }
 

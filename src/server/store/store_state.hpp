@@ -89,6 +89,7 @@ struct Store::State {
   std::vector<Epoch> epochs;
   CommitNumber appended_commit = 0;
   CommitNumber forced_commit = 0;
+  LogPoint confirmed_end = replayed.end;  // Of the last group that write_group() finished.
   std::optional<std::uint64_t> erasing_from STRAKE_GUARDED_BY(space.admitting);
   storage::WriteThrottle write_throttle STRAKE_GUARDED_BY(space.admitting){options.braking_time};
   LogPosition forced = 0;
