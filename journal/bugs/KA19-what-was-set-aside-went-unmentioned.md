@@ -13,3 +13,11 @@ the backup says that it lacks them. Nothing can tell a dead disk behind a cache 
 **Test.** `Machine.set_aside.a_backup*` and `.what_reads_again*`, which both failed before.
 
 **Cost.** A backup first reads all that is set aside. To be rid of objects that read again, put them back and erase them.
+
+## Errors that pass
+
+`--give-up` judged a page by one try, where `--erase` takes eight. It now takes eight too. `Machine.set_aside.nor_is_what_fails_only*` fails without that.
+
+**Open** (`KA19_giving_up_destroys_a_sound_page`), and no fix can exist. The disk may recover only after the command. Up to then that test does the same as
+`Machine.put_back.not_once_they_are_given_up`, which holds 0.3.0's promise that the command destroys such a page and frees its space. Keeping the image in secret breaks that promise,
+and lets a later `--put-back` revive what was given up. Asking for a second flag breaks scripts, and only moves the question.

@@ -6,9 +6,11 @@
 
 **Cause.** The server notes which buckets were written, not which keys.
 
-**Fix.** If the bucket holds another key, the lost one is left aside. If the other key has been unbound again too, no stored byte tells the two apart, and the lost key
-is only printed with its value.
+**Fix.** For each key that is stored on such a leaf, the server also notes a second, independent hash. A key counts as unbound only if both were noted, and is otherwise left aside.
+The second goes into the list of touched serials, so neither the format nor the protocol changes.
 
-**Test.** `Machine.put_back_shared_hash.*`, which failed before.
+**Wrong guess.** The first fix looked whether the bucket held another key. That missed one that had been unbound again.
 
-**Cost.** None.
+**Tests.** `Machine.put_back_shared_hash.*`, which failed before.
+
+**Cost.** The list may be twice as long. A key that was bound and unbound while 0.3.0 served is left aside too.

@@ -102,6 +102,13 @@ bool meets_a_bad_sector(int file, std::uint64_t offset, std::uint64_t size,
   return false;
 }
 
+// As "bad-sectors", but once the file $FAULT_SWITCH.passing exists only four more reads fail.
+bool meets_a_passing_error(int file, std::uint64_t offset, std::uint64_t size) {
+  static std::atomic<int> left = 4;
+  return meets_a_bad_sector(file, offset, size, "passing-errors") &&
+         (!std::filesystem::exists(setting("FAULT_SWITCH") + ".passing") || left-- > 0);
+}
+
 bool lets_force(int file) {
   static std::atomic<int> forces = 0;  // Here $FAULT_DETAIL is how many it lives through.
   if (strikes("killed") && std::to_string(forces++) == setting("FAULT_DETAIL"))
@@ -125,7 +132,8 @@ ssize_t pread(int file, void* into, size_t size, off_t offset) {
   wait_for_a_stuck_sector(file, offset);
   const bool slow = strikes("slow-bad-read", file);
   if (slow) std::this_thread::sleep_for(2s);
-  if (slow || strikes("bad-read", file) || meets_a_bad_sector(file, offset, size)) {
+  if (slow || strikes("bad-read", file) || meets_a_bad_sector(file, offset, size) ||
+      meets_a_passing_error(file, offset, size)) {
     errno = EIO;
     return -1;
   }
@@ -225,6 +233,7 @@ int io_submit(void* context, long count, iocb** requests) {
   if (strikes("bad-read", file)) return -EIO;
   for (const iocb* read : std::span(requests, count)) {
     if (meets_a_bad_sector(file, read->aio_offset, read->aio_nbytes)) return -EIO;
+    if (meets_a_passing_error(file, read->aio_offset, read->aio_nbytes)) return -EIO;
   }
   return real(io_submit, "io_submit")(context, count, requests);
 }

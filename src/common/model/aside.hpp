@@ -19,7 +19,9 @@ struct AsidePage {
   PageId page = 0;
   CommitNumber commit = 0;  // That set it aside.
   ObjectSet taken;          // What that commit changed there. All, if it cleared the page.
-  ObjectSet touched;        // What later ones have. It becomes all once the list is too long.
+  // What later ones have. Keys share buckets, so a leaf also has the witness_serial() of each key
+  // that they stored. It becomes all once the list is too long.
+  ObjectSet touched;
   // The `taken` objects as they were, if they were asked for and can be read.
   std::optional<Page> objects;
 };

@@ -14,4 +14,8 @@ KeyPrint print_of(Serial bucket, Key key) {
   return XXH3_64bits(key.data(), key.size()) << 32 | bucket;
 }
 
+Serial witness_serial(Key key) {
+  return std::max(static_cast<Serial>(print_of(0, key) >> 32), first_bucket_serial);
+}
+
 }  // namespace strake::tree

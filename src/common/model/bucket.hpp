@@ -32,6 +32,9 @@ std::pair<Number, Key> take(Bytes& from) {
 // The serial of the key's bucket, in any leaf of that tree.
 [[nodiscard]] Serial bucket_serial(PageId root, Key key);
 
+// Another such serial, from the rest of the key's print. See AsidePage::touched.
+[[nodiscard]] Serial witness_serial(Key key);
+
 // Throws Corrupt.
 [[nodiscard]] inline std::optional<Value> find_in_bucket(Bytes bucket, Key key) {
   while (!bucket.empty()) {

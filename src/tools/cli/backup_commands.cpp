@@ -227,7 +227,8 @@ void put_losses_back(const Target& target) {
 
 void give_losses_up(const Target& target) {
   const auto client = open_client(target, "strake lost");
-  if (lost::can_put_back(*client)) {
+  for (unsigned reads = 0; reads < lost::reads_before_erasing; ++reads) {
+    if (!lost::can_put_back(*client)) continue;
     throw Error(
         "some of what is set aside can be read again, so nothing was given up. Run `strake lost "
         "--put-back` first");

@@ -178,10 +178,10 @@ class KeyReturner {
     if (leaf == by_page_.end() || leaf->second->touched.contains(tree::header_serial)) {
       tell(Fate::left_aside, one, "its leaf has changed too much to tell whether it was unbound");
     } else if (leaf->second->touched.contains(serial_of(spot.bucket.id()))) {
-      // The server notes only that the bucket was written, which may have been for another key.
-      update_.find(spot.bucket.id())
-          ? tell(Fate::left_aside, one, "another key with its hash hides whether it was unbound")
-          : tell(Fate::superseded, one, "it has been unbound since");
+      // Without its witness that was for another key, unless 0.3.0, which noted none, was serving.
+      leaf->second->touched.contains(tree::witness_serial(one.item.key))
+          ? tell(Fate::superseded, one, "it has been unbound since")
+          : tell(Fate::left_aside, one, "a key with its hash hides whether it was unbound");
     } else {
       returning_.push_back(one);
     }

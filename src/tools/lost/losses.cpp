@@ -17,8 +17,6 @@ namespace {
 // Of users' pages. A short commit is not overruled by the editors of what is left of them.
 constexpr std::size_t pages_per_commit = 16;
 constexpr unsigned most_surveys = 5;
-// If reads fail at random, at most about one answer in four calls a sound page damaged.
-constexpr unsigned reads_before_erasing = 8;
 constexpr Duration longest_wait_for_a_turn = std::chrono::minutes(10);
 
 // What a view of the whole database shows.

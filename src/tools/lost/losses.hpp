@@ -6,6 +6,9 @@
 
 namespace strake::lost {
 
+// If reads fail at random, at most about one answer in four calls a sound page damaged.
+inline constexpr unsigned reads_before_erasing = 8;
+
 using Progress = std::function<void(std::uint64_t done, std::uint64_t total)>;
 
 // Reads every page of a running server, and tells `found` of each thing that damage has cost. With

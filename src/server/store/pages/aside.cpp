@@ -3,13 +3,16 @@
 #include <algorithm>
 #include <ranges>
 
+#include <strake/errors.hpp>
+
 #include "base/codec.hpp"
+#include "model/bucket.hpp"
 
 namespace strake::storage {
 namespace {
 
-// A busy leaf of an index would otherwise list keys' hashes without end.
-constexpr std::size_t most_touched_ranges = 4096;
+// A busy leaf of an index would otherwise list keys' hashes without end. Each key takes two.
+constexpr std::size_t most_touched_ranges = 8192;
 
 // They come first in a part, since its pages ascend. Redo that adds anything is not an order.
 const PageRedo* orders_in(const Redo& part, PageId page) {
@@ -17,6 +20,18 @@ const PageRedo* orders_in(const Redo& part, PageId page) {
     if (redo.page >= page) return redo.page == page && redo.growth == 0 ? &redo : nullptr;
   }
   return nullptr;
+}
+
+void add_witnesses(const PageRedo& redo, ObjectSet& touched) try {
+  if (!redo.writes_tree()) return;
+  const Page stored = apply_redo(Page(), {&redo.records, 1});
+  for (const Object& bucket : stored.objects()) {
+    if (bucket.kind != Kind::internal || bucket.serial < tree::first_bucket_serial) continue;
+    for (Bytes items = bucket.bytes; !items.empty();) {
+      touched.add(tree::witness_serial(tree::take<tree::Value>(items).second));
+    }
+  }
+} catch (const Corrupt&) {  // NOLINT(bugprone-empty-catch): what is no bucket has no keys.
 }
 
 }  // namespace
@@ -61,7 +76,8 @@ void Aside::note_change(CommitNumber commit, const PageRedo& redo) {
   if (found == pages_.end()) return;
   // Clearing a page that is set aside once more is no wish to be rid of what it had before.
   const bool again = found->second.front().about.commit == commit;
-  const ObjectSet touched = !again ? redo.changed() : redo.empties ? ObjectSet() : redo.objects;
+  ObjectSet touched = !again ? redo.changed() : redo.empties ? ObjectSet() : redo.objects;
+  add_witnesses(redo, touched);
   for (AsideImage& image : found->second) {
     AsidePage& about = image.about;
     const std::size_t before = encoded_size(about);
