@@ -111,7 +111,30 @@ void Loader::add(const ObjectLine& line) {
   seen.add(serial_of(line.id));
   if (!plain) open(line.bytes.size()).objects.put(line.id, std::nullopt, line.bytes);
   if (plain_.bytes() >= transaction_bytes) commit_all();
+  relieve_page(line);
   ++counts_.objects;
+}
+
+void Loader::relieve_page(const ObjectLine& line) {
+  if (std::exchange(last_page_.id, page_of(line.id)) != page_of(line.id)) {
+    last_page_.least_bytes = 0;
+    last_page_.movable.clear();
+  }
+  const std::size_t size = line.bytes.size();
+  const std::size_t least = std::min(size, api::Chunks::stub_size(size));
+  last_page_.least_bytes += Page::footprint(least);
+  if (least < api::Objects::stored_size(size)) last_page_.movable.push_back(line.id);
+  if (last_page_.least_bytes <= limits::spilled_page) return;
+
+  for (const ObjectId id : std::exchange(last_page_.movable, {})) {
+    if (plain_.bytes() > 0) commit_all();
+    api::Attempt::Open& into = open(0);
+    const Object stored = into.objects.get(id);
+    if (stored.kind != Kind::plain) continue;
+    api::Chunks chunks(into.work);
+    chunks.assign(stored.bytes);
+    into.objects.put(id, stored, std::move(chunks));
+  }
 }
 
 void Loader::add(const MoreLine& line) {

@@ -32,6 +32,9 @@ class Loader {
   void add(const EndLine& line);
   void add(const LostLine& line);
   void bind(PageId root, std::string_view key, ObjectId id, const char* noun);
+  // A dump does not say which small objects were crowded off their page. Once that has outgrown
+  // limits::spilled_page, as 0.2.0 allowed, they all go. So it is no larger than it was.
+  void relieve_page(const ObjectLine& line);
   // The transaction that is to take a line with `bytes` of data.
   [[nodiscard]] api::Attempt::Open& open(std::size_t bytes);
   // Ends the client too, since it and `plain_` must take turns at the database.
@@ -48,6 +51,11 @@ class Loader {
   Loaded counts_;
   std::vector<Extent> extents_;
   std::vector<std::vector<ObjectSet>> seen_;  // By extent and page.
+  struct {
+    PageId id = 0;
+    std::size_t least_bytes = 0;
+    std::vector<ObjectId> movable;
+  } last_page_;
   HashSet<FileId> files_;
   HashSet<FileId> files_with_extents_;
   HashSet<IndexId> indexes_;
