@@ -8,6 +8,7 @@ started, the primary exited with 18.
 **Cause.** The repair let the write's `DiskError` out of its job.
 
 **Fix.** The block counts as not mended, so the standby gets a copy. The repair of receipts already did so.
-A repaired page is written to new space, as any folded page is, so a failure there still stops the server (S4).
+So does the write of a repaired page, image or slab. It goes to blocks that nothing names, so the damage stays listed and is tried again.
+A failed force still stops the server, as does a failed write of a fold (S4).
 
-**Test.** `RottedLog.LD9*`. It costs nothing.
+**Tests.** `RottedLog.LD9*` and `Machine.failed_repair.*`, which fail without the fixes. They cost nothing.

@@ -164,7 +164,13 @@ bool Cleaner::write_and_place(Stream stream, std::span<const Image> images,
 
 bool Cleaner::write_to_file(Stream stream, std::span<const Image> images, Output& output,
                             const PageFile::Written& written) {
-  output.last_write = contents_.file.write(stream, images, output.spare, written);
+  try {
+    output.last_write = contents_.file.write(stream, images, output.spare, written);
+  } catch (const DiskError&) {
+    if (!output.repairs) throw;
+    // Nothing names its blocks. A force that has failed still fails the next checkpoint (S4).
+    output.last_write = Progress::none;
+  }
   return output.last_write == Progress::some;
 }
 
@@ -217,7 +223,7 @@ bool Cleaner::retry_set_aside() {
   if (!healed_slab_.empty()) return true;
   const auto victim = contents_.file.slabs().pick_set_aside();
   if (!victim) return false;
-  healed_slab_output_ = begin_output();
+  healed_slab_output_ = begin_repair();
   healed_slab_ = scan(*victim, usual_scan_read);
   return !healed_slab_.empty();
 }
@@ -346,7 +352,7 @@ std::vector<Image> Cleaner::retry_page() {
 
 Progress Cleaner::mend() {
   // A revision's image can be read, so it may as well wait for room.
-  Output output = begin_output();
+  Output output = begin_repair();
   const auto kept = std::exchange(healed_kept_, {});
   const bool stored = !kept.empty() && write(Stream::cleaned, kept, options_.batch_bytes, output);
   const Progress newest = mend_page(std::exchange(healed_page_, {}));
@@ -355,7 +361,7 @@ Progress Cleaner::mend() {
 
 Progress Cleaner::mend_page(std::span<const Image> images) {
   if (images.empty()) return Progress::none;
-  Output output = begin_output();
+  Output output = begin_repair();
   output.spare = Slabs::least_reserve;  // It gives back the damaged image's place.
   std::vector<Recipe> earlier;
   if (!contents_.index.revisions().empty())

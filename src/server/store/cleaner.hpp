@@ -53,12 +53,17 @@ class Cleaner {
     std::uint64_t bytes = 0;
     bool all_placed = true;
     bool heeds_bound = false;
+    bool repairs =
+        false;  // Then nothing waits for it, and a write that fails is tried again later.
     // If it is set, it says which images to leave out.
     std::function<bool(const Image&)> skips;
     Slabs::Index spare = Slabs::reserve;  // As in PageFile::write().
     Progress last_write = Progress::none;
   };
   [[nodiscard]] Output begin_output() const { return {contents_.index.damage().mends()}; }
+  [[nodiscard]] Output begin_repair() const {
+    return {.mends = begin_output().mends, .repairs = true};
+  }
   [[nodiscard]] Progress fold_oldest(std::uint64_t bytes, Output output);
   [[nodiscard]] Progress move_out(std::vector<Image> images, bool eager,
                                   std::uint64_t bytes_per_write, Output& output);
