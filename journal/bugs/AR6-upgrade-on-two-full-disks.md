@@ -1,6 +1,6 @@
 # AR6: after an upgrade on two full disks, drops can run out of room
 
-**Found by** the test that came with [AR4](AR4-small-erases-on-a-disk-kept-full.md)'s fix, in one seed of 9,000. **Open.** It has not been
+**Found by** the test that came with [AR4](AR4-small-erases-on-a-disk-kept-full.md)'s fix, in one seed of 9,000. It has not been
 shown on the real programs.
 
 **How it showed.** An earlier release had left `state` and `log` each on a full disk of its own, and another program kept them full.
@@ -20,8 +20,8 @@ more. The upgrade only makes step 2 come sooner.
 
 **Wrong guess.** The room for drops was thought to have run out. It had not.
 
-**Why it stays.** No fix was built. To the store, such a drop looks like any small erase. Telling them apart takes a change to the
-protocol, or a clear that the client adds for this alone. An empty file frees no page, so its drop would also spend the last room
-of those that do. Filing receipts early, in the 92 KiB that `state` had free, would put the end off but not remove it.
+**Fix.** A commit already names the files that it drops, for the check-outs. The core passes that on, and the store judges it as a drop whatever it clears.
 
-**Test.** `AR6_upgrade_on_two_full_disks`.
+**Test.** `StoreFullDisk.AR6*` runs that seed, and fails without the fix. The scene now says which commits are drops, as the core does.
+
+**Cost.** The drop of an empty file takes about 50 bytes of the last room, like any other. That room is finite: about 5,000 drops, if neither `state` nor `log` ever gains a byte.

@@ -170,7 +170,7 @@ TEST_F(StoreRevisionShortOfRoom, OneNeedsRoomForTheCommitsThatItOvertakes) {
   ASSERT_EQ(rig.store->admit(touch_all), Admission::granted);
   ASSERT_FALSE(rig.store->status().disk_full);
   const std::array overtaken{&std::as_const(touch_all).front()};
-  EXPECT_NE(rig.store->admit(creating_revision(1).parts, false, overtaken), Admission::granted);
+  EXPECT_NE(rig.store->admit(creating_revision(1).parts, {}, overtaken), Admission::granted);
 }
 
 // A stored page that a revision has, and of which nothing is in memory.

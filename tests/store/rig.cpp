@@ -77,7 +77,7 @@ Rig::Transaction Rig::erase(ObjectId id) {
 }
 
 Admission Rig::try_append(const Transaction& transaction) {
-  const Admission admission = store->admit(transaction.parts);
+  const Admission admission = store->admit(transaction.parts, transaction.purpose);
   if (admission != Admission::granted) return admission;
   // Sequences commit out of order, and with gaps.
   if (draw(5) == 0) aborted_.push_back({history, epoch_, 1, ++sequence_ ^ 3});

@@ -21,6 +21,7 @@ class Rig {
   struct Transaction {
     std::vector<Redo> parts;
     std::map<ObjectId, std::optional<std::string>> writes;
+    Purpose purpose{};
   };
 
   explicit Rig(std::uint64_t seed, StoreOptions the_options = StoreOptions::tiny());

@@ -238,6 +238,7 @@ class Story {
         }
       }
       drop.parts = {redo.finish()};
+      drop.purpose.drops_file = true;
       ASSERT_EQ(commit_soon(drop), Admission::granted) << "drop " << file << ": " << figures();
     }
     rig_.idle();
@@ -464,6 +465,12 @@ TEST(StoreFullDisk, BR4ASaveAfterAnIdleSpellIsAnswered) {
       }
     }
   }
+}
+
+TEST(StoreFullDisk, AR6AnEmptyFileIsDroppedAfterAnUpgradeOnTwoFullDisks) {
+  constexpr std::uint64_t seed = 7021;
+  Dice dice(seed);
+  Story(seed, Scene::draw(dice)).play();
 }
 
 std::vector<std::uint64_t> seeds() {

@@ -329,7 +329,9 @@ Ruling Committer::admit(Transaction& transaction) {
   if (auto ruling = check_outs_.rule_on(transaction, deferred_.partly_logged()))
     return std::move(*ruling);
   if (is_behind_a_measurement(transaction)) return Admission::page_awaited;
-  admission = store_.admit(transaction.parts, is_batch_of_upload(transaction));
+  const bool drops = transaction.check_outs && !transaction.check_outs->terms.dropped_files.empty();
+  admission = store_.admit(transaction.parts,
+                           {.provisional = is_batch_of_upload(transaction), .drops_file = drops});
   if (admission != Admission::page_awaited) return admission;
   for (const Redo& part : transaction.parts) {
     for (const PageId page : store_.unmeasured(part)) measured_for_[page] = transaction.id();

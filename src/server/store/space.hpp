@@ -22,7 +22,7 @@ class RecentDemand {
 enum class Effect : std::uint8_t {
   grows,
   erases,  // It adds no bytes, but may log more than it frees.
-  drops,   // It adds none, and empties whole pages.
+  drops,   // It adds none, and empties whole pages or drops a file.
 };
 
 // What a store can take inside its own files. The lists are by Effect.

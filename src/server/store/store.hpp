@@ -101,6 +101,13 @@ enum class Admission : std::uint8_t {
   page_damaged,    // What it writes could not be read.
 };
 
+// What a transaction's redo does not show.
+struct Purpose {
+  // It may never be of use, so it takes no room that the follower's log needs.
+  bool provisional = false;
+  bool drops_file = false;  // It may take the last room, even if it empties no page.
+};
+
 struct StoreStatus {
   std::uint64_t log_bytes = 0;  // Not yet covered by a checkpoint.
   CommitNumber checkpoint = 0;
@@ -179,10 +186,9 @@ class Store {
   // Appending never waits for the disk. A transaction is admitted whole, then appended as any
   // number of leading parts, between other records, and a last part that commits it. Its parts
   // change different pages. Commit numbers count up by one.
-  // A `provisional` one may never be of use, so it takes no room that the follower's log needs.
   // One that makes a revision also needs room for what it will keep of the pages of `overtaken`:
   // the redo that was admitted before it, and will commit after it.
-  [[nodiscard]] Admission admit(std::span<const Redo> parts, bool provisional = false,
+  [[nodiscard]] Admission admit(std::span<const Redo> parts, Purpose purpose = {},
                                 std::span<const Redo* const> overtaken = {});
   // Whether leading parts of this size make a transaction one that others are admitted past.
   [[nodiscard]] bool is_large(std::uint64_t leading_bytes) const;

@@ -58,7 +58,7 @@ bool Store::State::may_erase_beyond(std::uint64_t held, Effect effect) {
   return held < *erasing_from + options.erase_log_bytes * (effect == Effect::drops ? 2 : 1);
 }
 
-Admission Store::admit(std::span<const Redo> parts, bool provisional,
+Admission Store::admit(std::span<const Redo> parts, Purpose purpose,
                        std::span<const Redo* const> overtaken) {
   State& state = *state_;
   if (parts.empty()) {
@@ -66,7 +66,8 @@ Admission Store::admit(std::span<const Redo> parts, bool provisional,
     return state.replica ? state.replica->log().admit_small(own) : own;
   }
   Space::Demand demand = demand_of(parts, state.contents.index);
-  demand.provisional = provisional;
+  demand.provisional = purpose.provisional;
+  demand.empties |= purpose.drops_file;
   Admission admission = Admission::granted;
   for (const Redo& part : parts) {
     for (const PageRedo& redo : part.pages()) {
