@@ -27,5 +27,12 @@ The new test failed once in CI, and in 30 of 150 loaded runs: one fold had put t
 
 **Cost.** A mutex twice for each fetch that reads the disk, and a reply that is begun twice in a crowd. It was not timed alone.
 
-**Open** (`AS3_crowd_at_a_bad_sector`). Scans and long views have threads of their own, which a crowd can still take. A scan's pages are not cached, so one that began again would read them again.
-Saves also stop if folding or compaction waits for the sector. Ending that takes reads that can be abandoned, which was not tried.
+## Scans and long views
+
+They have threads of their own, which a crowd could still take. They now give way by the same rule, at their first read.
+`Machine.crowd_at_a_bad_sector.other_scan` fails without that.
+
+Both expected failures had been wrong. The fault takes the first place that is read, which was the names of files in one, and the saved object's own page in the other.
+So no server could have passed them. Each now reads those pages first.
+
+**Open** (`AS3_crowd_at_a_bad_sector`). Saves stop at the cleaner's limit if folding or compaction waits for the sector.

@@ -20,6 +20,10 @@ def alone_in_its_sector(db, file):
     return part
 
 
+def ids_in(db, file):
+    return db.view(lambda view: [part.id for part in view.scan(view.file(file))])
+
+
 class ColdServer(Server):
     """Its `popular` objects and its `other` one are each on a page that is not in memory."""
 

@@ -23,27 +23,32 @@ Readers::Readers(Store& store)
              Priority::background}) {}
 
 void Readers::post(serving::Job job) {
-  const bool bulk = job.kind == Kind::scan;
-  if (bulk || (job.kind == Kind::fetch && is_old(job.state))) {
-    const Time due = ViewPace::due_for(std::max<std::size_t>(job.pages, 1), bulk);
-    return (bulk ? bulk_ : old_).post([this, due, run = std::move(job.run)] {
-      run([&](const Read& read, Pages pages) { pace_.take_turn(read, pages.size(), due); });
+  const auto shared = std::make_shared<const serving::Job>(std::move(job));
+  const bool bulk = shared->kind == Kind::scan;
+  if (bulk || (shared->kind == Kind::fetch && is_old(shared->state))) {
+    const Time due = ViewPace::due_for(std::max<std::size_t>(shared->pages, 1), bulk);
+    return post(bulk ? bulk_ : old_, shared, [this, due](const Read& read, Pages pages) {
+      pace_.take_turn(read, pages.size(), due);
     });
   }
-  post_urgent(std::make_shared<const serving::Job>(std::move(job)), /*is_new=*/true);
+  post(shared->kind == Kind::inquiry ? inquiries_ : urgent_, shared,
+       [this](const Read& read, Pages pages) {
+         const Time began = LeaseClock::now();
+         read();
+         pace_.note_urgent_read(LeaseClock::now() - began, pages.size());
+       });
 }
 
 // A job that is run again begins its bounds on time and reads afresh. So it may be postponed only
 // once, and before it has read anything.
-void Readers::post_urgent(const std::shared_ptr<const serving::Job>& job, bool is_new) {
-  (job->kind == Kind::inquiry ? inquiries_ : urgent_).post([this, job, is_new] {
+void Readers::post(Lane& lane, const std::shared_ptr<const serving::Job>& job,
+                   const serving::Job::Turn& paced, bool is_new) {
+  lane.pool.post([&lane, job, paced, is_new] {
     ReadsUnderWay::Call retry;
-    if (is_new) retry = [this, job] { post_urgent(job, /*is_new=*/false); };
+    if (is_new) retry = [&lane, job, paced] { post(lane, job, paced, /*is_new=*/false); };
     job->run([&](const Read& read, Pages pages) {
-      const Time began = LeaseClock::now();
-      if (!urgent_reads_.try_read(pages, read, std::exchange(retry, nullptr)))
+      if (!lane.reads.try_read(pages, [&] { paced(read, pages); }, std::exchange(retry, nullptr)))
         throw serving::Job::Postponed();
-      pace_.note_urgent_read(LeaseClock::now() - began, pages.size());
     });
   });
 }
@@ -60,10 +65,7 @@ bool Readers::is_old(CommitNumber state) {
 
 void Readers::stop() {
   pace_.stop();
-  urgent_.stop();
-  inquiries_.stop();
-  old_.stop();
-  bulk_.stop();
+  for (Lane* lane : {&urgent_, &inquiries_, &old_, &bulk_}) lane->pool.stop();
 }
 
 }  // namespace strake::server

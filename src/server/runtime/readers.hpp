@@ -24,7 +24,16 @@ class Readers {
   using Read = std::function<void()>;
   using Pages = std::span<const PageId>;
 
-  void post_urgent(const std::shared_ptr<const serving::Job>& job, bool is_new);
+  // The threads for one kind of job.
+  struct Lane {
+    explicit Lane(JobPool::Settings settings) : reads(settings.most_threads), pool(settings) {}
+    ReadsUnderWay reads;
+    JobPool pool;
+  };
+
+  // Each of the job's reads goes through `paced`.
+  static void post(Lane& lane, const std::shared_ptr<const serving::Job>& job,
+                   const serving::Job::Turn& paced, bool is_new = true);
   // Whether the state has been out of date for seconds, so that its reader is a long view.
   [[nodiscard]] bool is_old(CommitNumber state);
 
@@ -34,11 +43,10 @@ class Readers {
   Time sampled_ STRAKE_GUARDED_BY(sampling_);
   CommitNumber newest_then_ STRAKE_GUARDED_BY(sampling_) = 0;
   CommitNumber newest_before_ STRAKE_GUARDED_BY(sampling_) = 0;  // At the sample before that.
-  ReadsUnderWay urgent_reads_;
-  JobPool urgent_;
-  JobPool inquiries_;  // For verdicts and the status, which must not wait for a sick page file.
-  JobPool old_;
-  JobPool bulk_;
+  Lane urgent_;
+  Lane inquiries_;  // For verdicts and the status, which must not wait for a sick page file.
+  Lane old_;
+  Lane bulk_;
 };
 
 }  // namespace strake::server

@@ -32,7 +32,7 @@ bool ReadsUnderWay::try_read(std::span<const PageId> pages, const Call& read, co
 // Any page that the whole crowd reads may be what holds it up.
 bool ReadsUnderWay::is_crowded(PageId page, const Pages& wanted) const {
   const auto has_page = [&](const Pages& read) { return std::ranges::binary_search(read, page); };
-  if (std::cmp_less(std::ranges::count_if(reads_, has_page), crowd)) return false;
+  if (std::cmp_less(std::ranges::count_if(reads_, has_page), crowd_)) return false;
   Pages shared = *std::ranges::find_if(reads_, has_page);
   for (const Pages& read : reads_) {
     if (!has_page(read)) continue;
