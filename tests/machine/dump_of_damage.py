@@ -71,3 +71,17 @@ def test_the_names_of_files():
     [loss], db = salvage(server, b"the rigging")
     assert loss.startswith("the names of files")
     assert read(db, mast) == b"the mast"
+
+
+def test_the_names_of_indexes():
+    server = Server()
+    with server.connect(timeout=HANG_TIME) as db:
+        [part] = make_objects(db)
+        index = db.update(lambda tx: tx.create_index("all bolts"))
+        db.update(lambda tx: tx.bind(index, "bolt 7", part))
+        db.update(lambda tx: tx.bind(tx.create_index("nuts"), "nut 1", part))
+        db.update(lambda tx: tx.drop_index("nuts"))
+    [loss], db = salvage(server, b"all bolts")
+    assert loss.startswith("the names of indexes")
+    assert db.view(lambda view: view.lookup(index, "bolt 7")) == part
+    assert "nut 1" not in Path("dump").read_text()

@@ -1,6 +1,9 @@
 #include "dump/dump.hpp"
 
+#include <map>
+
 #include <fmt/format.h>
+
 #include "api/arguments.hpp"
 #include "api/catalogue.hpp"
 #include "api/index_ids.hpp"
@@ -37,9 +40,7 @@ class Dumper {
     add_files(inventory.extents);
     for_each_item(api::roots::names, "the names of objects",
                   [&](const tree::Item& item) { add(NameLine{item.key, ObjectId{item.value}}); });
-    for_each_item(api::roots::indexes, "the indexes with names", [&](const tree::Item& item) {
-      add_index({static_cast<IndexId>(item.value), item.key});
-    });
+    add_indexes();
     add(EndLine{checksum_});
     write_(text_);
   }
@@ -118,13 +119,33 @@ class Dumper {
     }
   }
 
-  void add_index(const IndexLine& index) {
+  void add_indexes() {
+    HashSet<tree::Value> added;
+    const bool all_named =
+        for_each_item(api::roots::indexes, "the names of indexes", [&](const tree::Item& item) {
+          added.insert(item.value);
+          add_index({static_cast<IndexId>(item.value), item.key});
+        });
+    if (all_named) return;
+    std::map<tree::Value, PageId> nameless;
+    for (client::PageScan scan(view_, tree_file); const auto step = scan.next();) {
+      if (!step->page.whole() || !lost::is_root_of_index(step->id, step->page)) continue;
+      const tree::Value id = api::noted_id(step->page).value_or(step->id);
+      if (!added.contains(id)) nameless[id] = step->id;
+    }
+    for (const auto& [id, root] : nameless) {
+      add_index({static_cast<IndexId>(id), lost::stand_in_name("index", id)}, root);
+    }
+  }
+
+  void add_index(const IndexLine& index, std::optional<PageId> root = std::nullopt) {
     add(index);
     const std::string keys = fmt::format("the keys of index {}", api::quoted(index.name));
     try {
-      for_each_item(api::root_of(view_, index.index), keys, [&](const tree::Item& item) {
-        add(KeyLine{index.index, item.key, ObjectId{item.value}});
-      });
+      for_each_item(root ? *root : api::root_of(view_, index.index), keys,
+                    [&](const tree::Item& item) {
+                      add(KeyLine{index.index, item.key, ObjectId{item.value}});
+                    });
     } catch (const Corrupt& why) {
       add_loss(keys, why.what());
     }

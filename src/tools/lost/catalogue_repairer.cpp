@@ -44,8 +44,7 @@ class CatalogueRepairer {
     std::set<Value> stored;
     salvage_view_.for_each_tree_page([&](PageId root) {
       const Page page = update_.read_page(root);
-      const auto branch = page.find(tree::branch_serial);
-      if (root < system_pages || !branch || !tree::Branch(branch->bytes).root()) return;
+      if (!is_root_of_index(root, page)) return;
       const auto noted = api::noted_id(page);
       const auto listed = drawn.find(root);
       const Value id = listed != drawn.end() ? listed->second : noted.value_or(root);
@@ -100,6 +99,11 @@ Items all_items(client::Work& work, PageId root) {
   tree::Cursor cursor({work, root}, {}, std::nullopt);
   while (const tree::Item* item = cursor.next()) all.emplace_back(item->key, item->value);
   return all;
+}
+
+bool is_root_of_index(PageId id, const Page& page) {
+  const auto branch = page.find(tree::branch_serial);
+  return id >= system_pages && branch && tree::Branch(branch->bytes).root();
 }
 
 std::string stand_in_name(const char* noun, Value id) {

@@ -19,6 +19,9 @@ struct MendedCatalogue {
 using Items = std::vector<std::pair<std::string, tree::Value>>;
 [[nodiscard]] Items all_items(client::Work& work, PageId root);
 
+// For a page of tree_file.
+[[nodiscard]] bool is_root_of_index(PageId id, const Page& page);
+
 // What a "file" or an "index" is called whose name is lost. A '+' is added while that is taken.
 [[nodiscard]] std::string stand_in_name(const char* noun, tree::Value id);
 
