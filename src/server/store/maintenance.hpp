@@ -113,7 +113,7 @@ class Maintenance {
   Time refusals_aged_ = disk_.steady_now();
   Time checkpointed_ = disk_.steady_now();
   Time drafted_;
-  Scrub scrub_{disk_, contents_, options_.scrub_period};
+  Scrub scrub_{disk_, contents_, checkpoints_, options_.scrub_period};
   bool checkpoint_wanted_ = false;
   std::atomic<bool> checkpoint_failed_ = false;
   std::atomic<unsigned> stepping_ = 0;  // How many threads are in step().

@@ -24,15 +24,33 @@ Scrubbed scrub_pages(Contents& contents, PageId first, PageId count) {
   return {pages.size(), !read};
 }
 
-// It begins where a scrub that had always been running would be by now. So a server that is often
-// restarted still gets round, with nothing to store.
-Scrub::Scrub(const Disk& disk, Contents& contents, Duration period)
+Scrub::Scrub(const Disk& disk, Contents& contents, Checkpoints& checkpoints, Duration period)
     : disk_(disk),
       contents_(contents),
+      checkpoints_(checkpoints),
       period_(period),
-      lap_(contents.index.written_extents()),
-      steps_taken_(disk.now().time_since_epoch() % period / between_steps() % steps_per_lap()),
-      due_(disk.steady_now() + between_steps()) {}
+      lap_(contents.index.written_extents()) {
+  const auto [next, due] = checkpoints.root().scrub;
+  while (steps_taken_ < lap_.size() * scrubs_per_extent && first_page(steps_taken_) < next) {
+    ++steps_taken_;
+  }
+  const auto now = disk.now();
+  const auto latest = now + between_steps();
+  const auto a_lap_ago = now - between_steps() * steps_per_lap();
+  const bool known = due.time_since_epoch().count() != 0;
+  due_ = disk.steady_now() + ((known ? std::clamp(due, a_lap_ago, latest) : latest) - now);
+  note_progress();
+}
+
+PageId Scrub::first_page(std::size_t step) const {
+  return lap_[step / scrubs_per_extent] * extent_pages + step % scrubs_per_extent * pages_per_scrub;
+}
+
+void Scrub::note_progress() {
+  const bool in_lap = steps_taken_ < lap_.size() * scrubs_per_extent;
+  checkpoints_.note_scrub(
+      {in_lap ? first_page(steps_taken_) : 0, disk_.now() + (due_ - disk_.steady_now())});
+}
 
 std::int64_t Scrub::steps_per_lap() const {
   return std::max<std::int64_t>(std::ssize(lap_) * scrubs_per_extent, 1);
@@ -49,6 +67,7 @@ void Scrub::step() {
   const Time ended = disk_.steady_now();
   rested_ = ended + std::max(rest_per_scrub * (ended - began), least_between_scrubs / 2);
   due_ += between_steps();  // It makes up for a busy spell afterwards.
+  note_progress();
 }
 
 void Scrub::check_next() {
@@ -58,10 +77,7 @@ void Scrub::check_next() {
     steps_taken_ = 0;
   }
   if (lap_.empty()) return;
-  const std::size_t step = steps_taken_++;
-  const PageId first =
-      lap_[step / scrubs_per_extent] * extent_pages + step % scrubs_per_extent * pages_per_scrub;
-  pages_checked_ += scrub_pages(contents_, first, pages_per_scrub).pages;
+  pages_checked_ += scrub_pages(contents_, first_page(steps_taken_++), pages_per_scrub).pages;
 }
 
 }  // namespace strake::storage

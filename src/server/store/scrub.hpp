@@ -1,5 +1,6 @@
 #pragma once
 #include "store/contents.hpp"
+#include "store/state/checkpoints.hpp"
 
 namespace strake::storage {
 
@@ -15,8 +16,9 @@ struct Scrubbed {
 // found while a backup still has it. One thread at a time may step.
 class Scrub {
  public:
-  // It goes round at least once in each `period`, unless that would keep the disk busy.
-  Scrub(const Disk& disk, Contents& contents, Duration period);
+  // It goes round at least once in each `period`, unless that would keep the disk busy. It goes on
+  // from where the root says, and makes up for the time since.
+  Scrub(const Disk& disk, Contents& contents, Checkpoints& checkpoints, Duration period);
 
   // Checks the next few pages, if they are due.
   void step();
@@ -25,10 +27,13 @@ class Scrub {
  private:
   [[nodiscard]] std::int64_t steps_per_lap() const;
   [[nodiscard]] Duration between_steps() const;
+  [[nodiscard]] PageId first_page(std::size_t step) const;
   void check_next();
+  void note_progress();
 
   const Disk& disk_;
   Contents& contents_;
+  Checkpoints& checkpoints_;
   const Duration period_;
   std::vector<ExtentIndex> lap_;
   std::size_t steps_taken_ = 0;  // In this lap.

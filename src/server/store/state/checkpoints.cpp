@@ -10,6 +10,7 @@ constexpr std::size_t rows_per_entry = 16384;
 constexpr std::size_t whole_journal_slack = 16 * block_size;
 constexpr std::uint64_t eighths_when_drafting = 3;
 constexpr std::uint64_t eighths_when_overgrown = 4;
+constexpr auto scrub_worth_noting = std::chrono::minutes(2);
 
 template <class... Handlers>
 struct Overloaded : Handlers... {
@@ -37,7 +38,12 @@ Root with_next_journal(Root root) {
 }  // namespace
 
 Checkpoints::Checkpoints(Disk& disk, Root root, PageIndex& index, PageFile& file, Ledger& ledger)
-    : disk_(disk), index_(index), file_(file), ledger_(ledger), root_(std::move(root)) {}
+    : disk_(disk),
+      index_(index),
+      file_(file),
+      ledger_(ledger),
+      scrub_(root.scrub),
+      root_(std::move(root)) {}
 
 Root Checkpoints::root() const {
   const MutexLock lock(mutex_);
@@ -126,14 +132,26 @@ std::string Checkpoints::journal_file() const {
 
 void Checkpoints::record_log_end(std::uint64_t log_end, std::uint64_t followed) {
   Root next = root();
-  if (next.log_end == log_end && next.followed == followed) return;
+  const bool scrubbed = scrub().due - next.scrub.due >= scrub_worth_noting;
+  if (next.log_end == log_end && next.followed == followed && !scrubbed) return;
   next.log_end = log_end;
   next.followed = followed;
   publish(next);
 }
 
+ScrubPoint Checkpoints::scrub() const {
+  const MutexLock lock(mutex_);
+  return scrub_;
+}
+
+void Checkpoints::note_scrub(ScrubPoint point) {
+  const MutexLock lock(mutex_);
+  scrub_ = point;
+}
+
 void Checkpoints::publish(Root next) {
   next.account_free = ledger_.accounts().free_log();
+  next.scrub = scrub();
   write_root(*open_existing(disk_, root_name), next);
   const MutexLock lock(mutex_);
   root_ = next;

@@ -30,8 +30,10 @@ class Checkpoints {
   // Makes sure of the root that was loaded, with what recovery adds to it, and removes what a crash
   // left outside of it.
   void confirm(std::uint64_t log_end, bool parts_marked, bool member);
-  // Notes in the root how far the log is forced. It needs no room.
+  // Notes in the root how far the log is forced, and the scrub has come. It needs no room.
   void record_log_end(std::uint64_t log_end, std::uint64_t followed);
+  // From any thread. The next root has it.
+  void note_scrub(ScrubPoint point);
   // Durably replaces the root.
   void publish(Root next);
   // The pages must already be clean up to `replay`. Fails if the disk has no room.
@@ -93,6 +95,7 @@ class Checkpoints {
   void add_extents(Draft& draft, std::size_t most);
   // Whether the journal has grown by more than this many eighths.
   [[nodiscard]] bool has_grown(std::uint64_t eighths) const;
+  [[nodiscard]] ScrubPoint scrub() const;
   void load_pages(Bytes runs);
   [[nodiscard]] std::string journal_file() const;
   [[nodiscard]] bool write_either(const ReplayPoint& replay, const LogWriter& log,
@@ -112,6 +115,7 @@ class Checkpoints {
   PageFile& file_;
   Ledger& ledger_;
   mutable Mutex mutex_;
+  ScrubPoint scrub_ STRAKE_GUARDED_BY(mutex_);
   Root root_ STRAKE_GUARDED_BY(mutex_);
 
   // What the journal lacks. It stays here if a checkpoint fails.

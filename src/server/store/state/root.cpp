@@ -53,7 +53,11 @@ std::optional<StampedRoot> decode_copy(const Disk& disk, Bytes block) {
   try {
     const auto stamp = Decoder(*payload).get<Stamp>();
     if (stamp.magic != magic) return std::nullopt;
-    if (stamp.version == format_version || stamp.version == 4) return decode<StampedRoot>(*payload);
+    if (stamp.version == format_version || stamp.version == 4) {
+      std::vector padded(payload->begin(), payload->end());  // It may end before its last field.
+      padded.resize(padded.size() + encoded_size(ScrubPoint{}));
+      return Decoder(Bytes(padded)).get<StampedRoot>();
+    }
     if (stamp.version == 3) return upgrade(decode<Format3Root>(*payload));
     if (stamp.version == 1) return upgrade({decode<Format1Root>(*payload)});
     throw Corrupt(

@@ -15,9 +15,15 @@ struct LoggedTerm {
   std::uint64_t end = 0;
 };
 
+// The page that the scrub reads next, and the time of day at which that is due, or zero.
+struct ScrubPoint {
+  PageId next = 0;
+  std::chrono::system_clock::time_point due;
+};
+
 // Names the current checkpoint. Everything else on disk is found from here. A database of
-// format 1 has the fields up to `log_end`, one of format 3 those up to `followed`, and both the
-// defaults of the rest.
+// format 1 has the fields up to `log_end`, one of format 3 those up to `followed`, one of format 4
+// those up to `term`, and each the defaults of the rest.
 struct Root {
   Identity identity;
   std::uint64_t checkpoints = 0;
@@ -33,6 +39,7 @@ struct Root {
   AccountFreeLog account_free;
   bool member = false;  // A cluster's member wrote last, so the log has a loose end.
   LoggedTerm term;      // The last that the checkpoint holds.
+  ScrubPoint scrub;
 };
 
 // Throws NotFound if the disk holds no database, and Corrupt or DiskError if neither copy of the

@@ -1,4 +1,4 @@
-"""The scrub reads every stored byte within a lap, whenever the server is down."""
+"""The scrub reads every page within a lap, whenever the server is down."""
 
 from harness import Fault, Server, make_objects, places_of, within
 from operating import flip, stop_with_pages_stored
