@@ -18,8 +18,8 @@ their places are kept as the damaged image's is. Mending applies them from the b
 | Mending a page freed the image that an open view's version rested on. Compaction freed an old version that it could not read | Such a place is kept until those versions have gone |
 | A transaction kept the remnant that it had fetched, and so stayed `Corrupt` | It asks the server again before it calls an object lost |
 | If the error passed during `drop_file`, that page's objects outlived their file | The page is cleared whatever a second read shows |
-| If it passed during `strake lost --erase`, a tree could be mended from a mix of both states | The update runs again. No test shows this one |
-| A page that had grown past 4 MiB with what was written meanwhile was never mended | It is mended, up to the 8 MiB that an image can take. No test shows this one |
+| If it passed during `strake lost --erase`, a tree could be mended from a mix of both states | The update runs again (`W5.H4ARepairEnds*`) |
+| A page that had grown past 4 MiB with what was written meanwhile was never mended | It is mended, up to the 8 MiB that an image can take (`StoreBadImage.H4APageIsMended*`) |
 
 **Tests.** `Machine.passing_read_errors.h4_*` on the real programs, `StoreBadImage.H4*`, `W5.H4*`, and the random walk
 `Shard/StoreBadSpells.H4Spells*`. All failed before the fix. The walk has bursts of patches, restarts and open views during

@@ -7,6 +7,7 @@
 #include "engine/page_scan.hpp"
 #include "lost/aside.hpp"
 #include "lost/passes.hpp"
+#include "lost/salvage_view.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 #include "tree/cursor.hpp"
@@ -330,6 +331,18 @@ TEST_F(W5, H4ADropLeavesNothingWheneverTheErrorPasses) {
     server.disk().before = usual;
     EXPECT_THROW((void)truth(id), NotFound) << "after " << reads << " reads";
   }
+}
+
+TEST_F(W5, H4ARepairEndsIfAPageThatItTookForLostReadsAgain) {
+  a.write({p}, text);
+  clean();
+  damage(page_of(p));
+  const auto tool = connect();
+  client::Work update(*tool, client::Lineage{});
+  const lost::SalvageView salvage(update, {}, {page_of(p)});
+  EXPECT_FALSE(salvage.page(page_of(p)).find(serial_of(p)));
+  flip(page_of(p));
+  EXPECT_THROW(std::ignore = salvage.page(page_of(p)), Conflict);
 }
 
 TEST_F(W5, D5ALostObjectThatIsClaimedIsNotDropped) {

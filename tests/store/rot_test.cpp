@@ -5,6 +5,7 @@
 #include <strake/text.hpp>
 
 #include "base/probe.hpp"
+#include "model/limits.hpp"
 #include "store/frame.hpp"
 #include "store/rig.hpp"
 
@@ -439,6 +440,27 @@ TEST_F(StoreBadImage, H4NothingIsLostHoweverManyKeysCameAndWent) {
   EXPECT_EQ(read(object_id(page, 10)), std::nullopt);
 
   set_bad(false);
+  rig.verify_page(page, rig.store->newest());
+}
+
+TEST_F(StoreBadImage, H4APageIsMendedThoughItHasPassedItsLimit) {
+  rig.options.importing = true;  // It admits as much as 0.2.0 did.
+  reopen();
+  Rig::Transaction filling;
+  RedoBuilder redo;
+  const std::string value(limits::stored_object, 'x');
+  for (Serial serial = 2; redo.size() <= limits::spilled_page; ++serial) {
+    redo.put(object_id(page, serial), Kind::plain, std::as_bytes(std::span(value)));
+    filling.writes[object_id(page, serial)] = value;
+  }
+  filling.parts = {redo.finish()};
+  ASSERT_EQ(rig.commit(filling), Admission::granted);
+  carry_on();
+  reopen();
+  ASSERT_FALSE(read().whole());
+
+  set_bad(false);
+  EXPECT_EQ(read(first), doomed);
   rig.verify_page(page, rig.store->newest());
 }
 
