@@ -49,17 +49,12 @@ void make_iterator(PyHeapTypeObject* type) {
   };
 }
 
-template <auto get>
+template <bool required>
 py::list many(PyView& self, py::handle objects) {
   const auto ids = to_ids<ObjectId>(objects);
   const auto open = self.hold();
-  const auto found = open->call([&] {
-    open->view->prefetch(ids);
-    std::vector<std::optional<Bytes>> all;
-    all.reserve(ids.size());
-    for (const ObjectId id : ids) all.emplace_back(std::invoke(get, *open->view, id));
-    return all;
-  });
+  const auto found =
+      open->call([&] { return api::Attempt::read_many(*open->view, ids, required); });
   py::list list;
   for (const auto& bytes : found) list.append(bytes ? to_bytes(*bytes) : py::none());
   return list;
@@ -247,8 +242,8 @@ void define_view(py::module_& module) {
   auto view = closable<PyView>(module, "View");
   define_plainly<directly<read>>(view, "read", METH_O);
   define_plainly<directly<find>>(view, "find", METH_O);
-  view.def("read_many", many<&View::read>, "ids"_a)
-      .def("find_many", many<&View::find>, "ids"_a)
+  view.def("read_many", many</*required=*/true>, "ids"_a)
+      .def("find_many", many</*required=*/false>, "ids"_a)
       .def(
           "size",
           [](PyView& self, ObjectId id) {

@@ -66,6 +66,11 @@ void Attempt::interrupt(const View& view) noexcept {
   if (view.attempt_ && view.attempt_->is_open()) view.attempt_->spoil("interrupted");
 }
 
+std::vector<std::optional<Bytes>> Attempt::read_many(const View& view,
+                                                     std::span<const ObjectId> ids, bool required) {
+  return view.attempt().open().objects.read_many(ids, required);
+}
+
 void Attempt::withdraw(const View& view) noexcept {
   if (!view.attempt_ || !view.attempt_->is_open()) return;
   view.attempt_->spoil("closed");

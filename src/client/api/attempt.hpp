@@ -90,6 +90,10 @@ class Attempt {
   static void interrupt(const View& view) noexcept;
   // Likewise, and frees its locks or snapshot at once. For one whose end is another thread's job.
   static void withdraw(const View& view) noexcept;
+  // For a binding that gives its program all of them or none. See Objects::read_many().
+  [[nodiscard]] static std::vector<std::optional<Bytes>> read_many(const View& view,
+                                                                   std::span<const ObjectId> ids,
+                                                                   bool required);
 
   // Ends it, whatever happens.
   CommitNumber commit();

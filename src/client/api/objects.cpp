@@ -27,6 +27,22 @@ Bytes Objects::assemble(ObjectId id, Bytes stub) {
   return current_[id] = bytes;
 }
 
+std::vector<std::optional<Bytes>> Objects::read_many(std::span<const ObjectId> ids, bool required) {
+  prefetch(ids);
+  const client::WithChunks whole(work_->wishes());
+  std::vector<std::optional<Bytes>> all;
+  std::vector<std::pair<ObjectId, Object>> found;
+  all.reserve(ids.size());
+  found.reserve(ids.size());
+  for (const ObjectId id : ids) {
+    const std::optional<Object> stored = required ? get(id) : find(id);
+    all.push_back(stored ? std::optional(contents(id, *stored)) : std::nullopt);
+    if (stored) found.emplace_back(id, *stored);
+  }
+  for (const auto& [id, stored] : found) work_->note_read(id, stored);
+  return all;
+}
+
 std::uint64_t Objects::size(ObjectId id) const { return size_of(get(id)); }
 
 std::size_t Objects::read_range(ObjectId id, std::uint64_t offset, std::span<std::byte> into) {

@@ -27,10 +27,14 @@ class Objects {
 
   // The user's bytes, for the program. They last until release().
   [[nodiscard]] Bytes bytes(ObjectId id, const Object& stored) {
-    const Bytes all = stored.kind == Kind::plain ? stored.bytes : assemble(id, stored.bytes);
+    const Bytes all = contents(id, stored);
     work_->note_read(id, stored);
     return all;
   }
+  // Likewise of several. If it throws, as for a `required` one that is missing, none counts as
+  // read.
+  [[nodiscard]] std::vector<std::optional<Bytes>> read_many(std::span<const ObjectId> ids,
+                                                            bool required);
   [[nodiscard]] std::uint64_t size(ObjectId id) const;
   [[nodiscard]] std::size_t read_range(ObjectId id, std::uint64_t offset,
                                        std::span<std::byte> into);
@@ -49,6 +53,9 @@ class Objects {
   void erase(ObjectId id, const Object& old);
 
  private:
+  [[nodiscard]] Bytes contents(ObjectId id, const Object& stored) {
+    return stored.kind == Kind::plain ? stored.bytes : assemble(id, stored.bytes);
+  }
   static bool visible(const std::optional<Object>& object) {
     return object && object->kind != Kind::internal;
   }
