@@ -21,7 +21,7 @@ from harness import (
 )
 from relay import Relay
 
-HARMLESS_STALL = 4  # A client gives up after 7 s of silence, and the slowest relay here takes 2 s.
+HARMLESS_STALL = 4  # A client gives up after 8 s of silence, and the slowest relay here takes 2 s.
 
 
 @contextlib.contextmanager

@@ -350,6 +350,17 @@ TEST_F(LostClaim, W3IsHeldOnALinkSlowerThanTheReadLease) {
   EXPECT_TRUE(claim.held());
 }
 
+TEST_F(LostClaim, IsHeldAfterNearly8SecondsOfSilenceFromTheServer) {
+  const Claim claim = a.db.claim(p);
+  a.write({p}, "A");
+  a.hold(to_client);
+  pass(7800ms);
+  a.rejoin();
+  pass(1s);
+  EXPECT_TRUE(claim.held());
+  EXPECT_EQ(a.db.counters().sessions, 1U);
+}
+
 TEST_F(LostClaim, W3StaysLostOnceItHasBeenCalledSo) {
   auto [station, hasty, claim] = claim_p_with_timeout(1s);
   station.route.hold(to_client);

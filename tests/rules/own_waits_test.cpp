@@ -109,15 +109,15 @@ class FarReaders : public OwnWaits {
   Database far = connect_from_afar();
 };
 
-TEST_F(FarReaders, T17HoldUpNoNearWriterInTheirFirstRun) {
+TEST_F(FarReaders, HaveTheirGraceInTheirFirstRun) {
   int runs = 0;
   const auto copy_p = [&](Transaction& txn) {
     ++runs;
     set(txn, r, get(txn, p));
   };
-  EXPECT_LT(write_during([&] { far.update(copy_p); }), moment);
-  EXPECT_EQ(runs, 2);
-  EXPECT_EQ(truth(r), "1");
+  write_during([&] { far.update(copy_p); });
+  EXPECT_EQ(runs, 1);
+  EXPECT_EQ(truth(r), "0");
 }
 
 TEST_F(FarReaders, LockIfNobodyWouldRunThemAgain) {
@@ -129,7 +129,7 @@ TEST_F(FarReaders, LockIfNobodyWouldRunThemAgain) {
   EXPECT_EQ(truth(r), "0 seen");
 }
 
-TEST_F(FarReaders, GoBackToLockingIfTheyKeepLosing) {
+TEST_F(FarReaders, DoNotKeepLosing) {
   constexpr int edits = 12;
   int runs = 0;
   for (int edit = 0; edit < edits; ++edit) {

@@ -186,11 +186,6 @@ void CachePolicy::on_change(const protocol::Change& change, Copy& copy, Time now
   if (was_retained && account_.thrives()) consider_retaining(change.page, usage, quiet_uses, now);
 }
 
-void CachePolicy::keep_tracking(Copy& copy) {
-  copy.usage.paid_notices = most_paid_notices;
-  copy.usage.busy_until = Time::min();
-}
-
 void CachePolicy::on_merge(Copy& copy, Time now) {
   if (copy.standing == Standing::retained) copy.usage.refusals = 0;
   if (now >= copy.usage.busy_until) copy.usage.to_untrack = false;

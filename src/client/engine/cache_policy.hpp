@@ -32,8 +32,6 @@ class CachePolicy {
   [[nodiscard]] bool take_wish_to_release_all() { return std::exchange(to_release_all_, false); }
   // Before the copy is outdated, or takes the change's redo.
   void on_change(const protocol::Change& change, Copy& copy, Time now);
-  // An update is about to read it with no lock, so it must be tracked however busy it is.
-  static void keep_tracking(Copy& copy);
   static void on_merge(Copy& copy, Time now);
   // Once a message has taken effect.
   void untrack_idle(CommitNumber horizon);

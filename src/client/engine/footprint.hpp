@@ -22,7 +22,6 @@ struct Footprint {
     protocol::MessageNumber disclosed_in = 0;
     protocol::MessageNumber header_disclosed_in = 0;  // If the page is a leaf.
     bool covered = false;  // A lock on another object keeps it from changing, so it takes none.
-    bool fetched_unlocked = false;  // As Optimism has it. The next fetch locks.
     // The cache's generation when `part` was taken from it. While that lasts, `readable` holds.
     std::uint64_t cached_in = 0;
     Unlocked readable = Unlocked::anything;
@@ -40,7 +39,6 @@ struct Footprint {
   bool commit_sent = false;  // Under this key, so it has nothing more to disclose.
   bool wrote = false;
   bool fetched = false;
-  bool optimistic = false;           // Some page was `fetched_unlocked`.
   bool has_enclosed = false;         // Another update has run within it.
   const void* thread = nullptr;      // Whose other updates it encloses, if any.
   const WriteSet* writes = nullptr;  // An update's, for that thread to look into.

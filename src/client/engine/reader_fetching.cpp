@@ -346,10 +346,7 @@ void Reader::fetch_and_keep_only(Lock& lock, Requests wanted, FetchOptions optio
         return has_chunks_for(client_.cache_, request);
       });
   options.keep = true;
-  const auto unlocked = options.for_update
-                            ? std::nullopt
-                            : client_.current_->session.unlocked(footprint_, wanted, client_.now());
-  auto fetched = fetch(lock, unlocked ? Requests(*unlocked) : wanted, options);
+  auto fetched = fetch(lock, wanted, options);
   if (!fetched) return;
   if (options.chunks) {
     for (const protocol::PageReply& chunk : fetched->reached) note_fetched_use({chunk.page}, false);

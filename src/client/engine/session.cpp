@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 
 #include "base/codec.hpp"
-#include "base/probe.hpp"
 #include "model/branch.hpp"
 
 namespace strake::client {
@@ -88,7 +87,6 @@ void Session::detach(Footprint& footprint, bool ended) {
   const std::size_t pages = footprint.seen.size() + footprint.holds.size();
   usual_pages_ = std::min(std::max(pages, usual_pages_ * 7 / 8), most_usual_pages);
   cache_policy_.account().on_transaction(pages > 0 && !footprint.fetched);
-  if (!footprint.holds.empty()) optimism_.on_end(footprint);
   if (footprint.known && ended) announce_end(footprint.key);
 }
 
@@ -179,27 +177,6 @@ bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects&
          !(reader.locking && may_be_tree_node(*copy));
 }
 
-std::optional<std::vector<PageRequest>> Session::unlocked(Footprint& update,
-                                                          std::span<const PageRequest> wanted,
-                                                          Time now) {
-  if (!optimism_.suits(update)) return std::nullopt;
-  std::vector requests(wanted.begin(), wanted.end());
-  for (PageRequest& request : requests) {
-    PageCache::Copy* copy = cache_.find(request.page);
-    if (copy == nullptr || request.objects.empty() || !copy->usage.is_changing(now) ||
-        copy->page_size > 2 * limits::page || may_be_tree_node(*copy) || copy->image.has_stubs() ||
-        contested_.in(request.page, now).overlap(request.objects)) {
-      continue;
-    }
-    if (std::exchange(update.holds[request.page].fetched_unlocked, true)) continue;
-    probe<"far update fetched with no lock">();
-    update.optimistic = true;
-    CachePolicy::keep_tracking(*copy);
-    request = {request.page};
-  }
-  return requests;
-}
-
 std::optional<Failure> Session::refusal(const Request& request, std::size_t size) const {
   // Only one page's redo cannot be split. The margin is for the rest of a message with no news.
   if (size > limits::client_frame - limits::kib) {
@@ -260,7 +237,7 @@ std::optional<ClientMessage> Session::tick(Time now) {
 }
 
 Time Session::next_tick() const {
-  return open_.empty() ? std::min(next_ping(), heard_ + patience()) : Time::min();
+  return open_.empty() ? std::min(next_ping(), heard_ + session_lease_) : Time::min();
 }
 
 // Pings give both ends something to hear.

@@ -7,7 +7,6 @@
 #include "engine/habits.hpp"
 #include "engine/known_trees.hpp"
 #include "engine/link_progress.hpp"
-#include "engine/optimism.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
@@ -124,16 +123,13 @@ class Session {
   // The link has carried more of a message from the server, which may be any call's reply.
   void note_receiving(Time when);
   [[nodiscard]] bool awaits_answers() const { return !calls_.empty(); }
-  [[nodiscard]] bool silent(Time now) const { return now - heard_ >= patience(); }
+  [[nodiscard]] bool silent(Time now) const { return now - heard_ >= session_lease_; }
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
   [[nodiscard]] CommitNumber horizon() const { return horizon_; }
   [[nodiscard]] std::uint64_t id() const { return id_; }
   [[nodiscard]] Duration lease() const { return session_lease_; }
   [[nodiscard]] const Contested& contested() const { return contested_; }
   [[nodiscard]] Habits& habits() { return habits_; }
-  // The requests with fewer locks, if Optimism would have the update do without some.
-  [[nodiscard]] std::optional<std::vector<protocol::PageRequest>> unlocked(
-      Footprint& update, std::span<const protocol::PageRequest> wanted, Time now);
   // As of the last pages that came, so nothing in the cache refers to a page from here on.
   [[nodiscard]] PageId page_limit() const { return page_limit_; }
 
@@ -141,7 +137,6 @@ class Session {
   // Each takes at most 16 bytes, so a disclosure fills at most a quarter of a frame.
   static constexpr std::size_t most_news = limits::client_frame / 4 / 16;
 
-  [[nodiscard]] Duration patience() const { return session_lease_ * 7 / 8; }
   [[nodiscard]] Time next_ping() const;
   [[nodiscard]] protocol::ClientMessage compose(protocol::Request request, Footprint* asker,
                                                 Time now);
@@ -174,7 +169,6 @@ class Session {
   CachePolicy cache_policy_{cache_};
   Contested contested_;
   Habits habits_;
-  Optimism optimism_;
   KnownTrees known_trees_;
   PageId page_limit_ = std::numeric_limits<PageId>::max();
   std::uint64_t id_;

@@ -1,0 +1,23 @@
+"""A request's timeout does not run while a slow link carries it, however often that breaks."""
+
+import time
+
+import strake
+from harness import Server, background, make_objects
+from relay import Relay
+
+
+def test_a_large_watch():
+    def break_and_recover():
+        for _ in range(4):
+            time.sleep(3)
+            relay.reset()
+        relay.rate["up"] = 1 << 30
+
+    server = Server()
+    parts = make_objects(server.connect(), 40_000)[::2]
+    relay = Relay(server)
+    db = strake.connect(relay.url, timeout=6)
+    relay.rate["up"] = 16_000
+    background(break_and_recover)
+    db.watch(parts)
