@@ -188,6 +188,23 @@ def test_nf3_a_discarded_folder_gains_no_archive_by_founding_a_cluster():
     assert refused.returncode == 19 and "went on as history" in refused.stderr, refused.stderr
 
 
+def test_nh1_a_joiner_knows_that_its_history_is_the_later():
+    server, cluster = Server(), Cluster()
+    succeed(server.cli("backup", "backup"))
+    server.stop()
+    succeed(cli("restore", "backup", "earlier"))
+    server.folder, server.flags = Path("earlier"), ("--archive", Path("archive").resolve())
+    server.start()
+    assert within(HANG_TIME, lambda: any(Path("archive").glob("*/generation")))
+    server.stop()
+    succeed(cli("restore", "backup", cluster.machines[0].folder))
+    joiner = cluster.form().machines[2]
+    joiner.stop()
+    joiner.flags = list(server.flags)
+    joiner.start()
+    cluster.await_whole()
+
+
 def test_one_history_has_the_archive_at_a_time():
     cluster = archived_cluster()
     flags = ("--archive", Path("share/archive").resolve())

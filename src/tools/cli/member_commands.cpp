@@ -352,6 +352,7 @@ void furnish(const fs::path& folder, const server::Invitation& invitation,
   make_folder(folder);
   const Directory directory(folder);
   file.write(directory);
+  invitation.descent.write(directory);
   Folder::complete(directory, invitation.keys);
 }
 

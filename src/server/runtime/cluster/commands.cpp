@@ -26,7 +26,8 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
     note_lack_of_archive(overview.own_problems);
     if (std::holds_alternative<AskInvitation>(greeting.request)) {
       if (!greeting.account.empty()) key_holders_.add({as_key_holder(greeting.account)});
-      overview.invitation = {resources_.folder.keys(), file()};
+      overview.invitation = {resources_.folder.keys(), file(),
+                             Descent::of(resources_.folder.directory(), file().membership.history)};
     }
     post([this, overview, request = greeting.request, reply](Time now) mutable {
       if (const auto why = carry_out(request, now)) {

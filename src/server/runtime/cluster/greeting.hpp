@@ -3,6 +3,7 @@
 
 #include "archive/state.hpp"
 #include "cluster/messages.hpp"
+#include "folder/generation.hpp"
 #include "folder/member_file.hpp"
 #include "protocol/failure.hpp"
 #include "runtime/cluster/key_holders.hpp"
@@ -83,6 +84,7 @@ struct Greeting {
 struct Invitation {
   Keys keys;
   MemberFile sender;
+  Descent descent;
 };
 
 struct Overview {
