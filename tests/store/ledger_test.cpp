@@ -45,6 +45,18 @@ TEST(StoreLedger, KC9RandomBitsTakeNoRoomButAreFoundWhereTheyWereKept) {
   EXPECT_EQ(ledger.verdict({1, 1, 2, whole}).outcome, Outcome::committed);
 }
 
+TEST(StoreLedger, ND6NoWrongDigitGivesANearbyCount) {
+  std::mt19937_64 random(1);
+  for (std::uint64_t count = 1; count < 1U << 31; count += count / 8 + 1) {
+    const std::uint64_t real = sequences::draw(count, random());
+    for (unsigned shift = 0; shift < 64; shift += 4) {
+      for (std::uint64_t error = 1; error < 16; ++error) {
+        ASSERT_GT(sequences::ordinal(real ^ (error << shift)) - sequences::drawn, 1U << 31);
+      }
+    }
+  }
+}
+
 TEST(StoreLedger, E20SequencesThatCountDownAreMergedManyAtOnce) {
   SimDisk disk(1);
   storage::Ledger ledger(disk, 1);

@@ -4,7 +4,7 @@ import strake
 from harness import Server, make_objects
 
 
-def test_one_digit(control=False):
+def test_one_digit():
     def ask():
         try:
             return db.outcome(wrong).outcome
@@ -15,7 +15,7 @@ def test_one_digit(control=False):
     [part] = make_objects(db)
     real = db.new_transaction_id()
     rest, _, last = real.rpartition("-")
-    wrong = f"{rest}-{int(last, 16) ^ (1 << (20 if control else 37)):x}"
+    wrong = f"{rest}-{int(last, 16) ^ (1 << 37):x}"
     before = ask()
     db.update(lambda tx: tx.write(part, b"new"), id=real)
     assert (after := ask()) == before, f"it was {before}, and is now {after}"
