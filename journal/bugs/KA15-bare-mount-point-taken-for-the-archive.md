@@ -17,7 +17,6 @@ accident, and which needs no restart. The unit is ordered after the usual mounts
 and the restore keeps it in `archive-before`. The first fix also kept a restored server waiting if the earlier histories were pruned before its
 first start, which stopped an earlier tester's load. That file has the fingerprint of the folder that the restore read, and the same folder may be empty.
 
-**What remains.** A restore that is given no archive guards no place, which is a known issue. It has no fingerprint, so it would also keep waiting
-after every loss of the archive itself, which is the usual reason for such a restore.
+A restore that is given no archive had [a third fix](MF8-bare-mount-point-after-a-restore.md).
 
 **Tests.** `Archive.KA15*`, `MF8*`, `IsNotMissedIf*` and `EmptiedArchive.KA15*`. The unit's order was not run under systemd.

@@ -76,7 +76,7 @@ bool is_known_place(const Directory& database, const ArchiveState& state,
                     const std::filesystem::path& archive) {
   const std::uint64_t place = ArchiveState::place_of(archive);
   return state.place == place ||
-         (state.place && !state.newest_file && ArchiveBefore::read(database).place == place);
+         (!state.newest_file && ArchiveBefore::read(database).place == place);
 }
 
 void require_mounted(const Directory& database, const std::filesystem::path& archive,

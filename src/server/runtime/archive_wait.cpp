@@ -97,9 +97,9 @@ class ArchiveInquiry {
     std::ignore = take_archive_over(*archive, pedigree_);
   }
 
-  // Whether it is known to have files.
+  // Whether it is known to have files. A restore that was given none may follow their loss.
   [[nodiscard]] bool is_known(const fs::path& archive) const {
-    return is_known_place(folder_.directory(), state_, archive) ||
+    return (state_.place && is_known_place(folder_.directory(), state_, archive)) ||
            (link_.reached && is_same(archive, link_.archive));
   }
 

@@ -103,7 +103,7 @@ void NewDatabase::stop() {
   threads_.clear();
 }
 
-void NewDatabase::expect_archive(const std::filesystem::path& archive, std::uint64_t usual_place) {
+void NewDatabase::expect_archive(const std::filesystem::path& archive) {
   const std::string link = link_path(folder_.directory()).filename();
   folder_.expect(
       {link, draft_of(link), ArchiveState::file_name, draft_of(ArchiveState::file_name)});
@@ -111,9 +111,13 @@ void NewDatabase::expect_archive(const std::filesystem::path& archive, std::uint
   ArchiveState state = ArchiveState::blank(store_.history());
   state.place = ArchiveState::place_of(archive);
   state.write(folder_.directory());
+  archive_fingerprint_ = fingerprint(Directory(archive).descriptor(), archive);
+}
+
+void NewDatabase::note_usual_archive(std::uint64_t place) {
+  if (place == 0 && archive_fingerprint_ == 0) return;
   folder_.expect({ArchiveBefore::file_name, draft_of(ArchiveBefore::file_name)});
-  ArchiveBefore{usual_place, fingerprint(Directory(archive).descriptor(), archive)}.write(
-      folder_.directory());
+  ArchiveBefore{place, archive_fingerprint_}.write(folder_.directory());
 }
 
 void NewDatabase::finish(const Credentials& credentials, const Predecessors& predecessors) {

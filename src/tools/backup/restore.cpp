@@ -96,7 +96,7 @@ class Restorer {
     predecessors_ = later.predecessors();
     reached_.warnings = later.warnings();
     note_unconfirmed(own);
-    database_.expect_archive(archive, exporter_.archive_place);
+    database_.expect_archive(archive);
   }
 
   Restored finish() {
@@ -110,6 +110,7 @@ class Restorer {
       return entry.second.role == Role::administrator;
     });
     predecessors_.generation = std::max(predecessors_.generation, exporter_.generation);
+    database_.note_usual_archive(exporter_.archive_place);
     database_.finish(import_credentials(std::move(accounts)), predecessors_);
     return reached_;
   }
