@@ -48,6 +48,21 @@ Unless a row says otherwise, its checker was a model that wrote neither the test
 | `passing_read_errors.as3_status*` | A crowd at one page no longer takes every reader. All 32 are still stuck, now on 32 pages |
 | Seeds 71508205, 71509321 and 71204208 (LB3) | The simulator spoiled a second disk while the first one's doubt was still saved. `can_lose_one` is false then, so nothing is promised. It now waits for just that. At 34b6c220 all three fail, and pass with that one change |
 
+## Later changes, and tests of 0.3.0 that are gone
+
+Another model checked these. It too wrote neither test nor change.
+
+| Test | Verdict |
+|---|---|
+| `ASaveOrAReleaseOfTheNewClaim*` | Wrong. Run again, it gets `ClaimLost`, as it saves over a change that it never read, which is KA10. `AMergeOutlasts*` and `KA10ReleasingTheNewClaim*` assert the refusals |
+| `AnUpdateInDoubt*GivesItsOwnId` | Wrong, by reading: that id is KA18. `*GivesNoIdToAskAbout` has the same fault, and pins the error and both ids |
+| `LaterHistory.IsAProblem*`, two tests | Stricter, by reading. `Takeover.IsMadeByARestoreThatCommitsNothing` and `KA3BarsTheFolderThatAnAdoptionLeft*` need a refusal, where those took a warning |
+| `LaterHistory.IsNoProblem*` | By reading, its trial in the live archive is LA1, and `Takeover.LA1*` needs that refused and the original healthy. `IsNotMadeByAnotherDatabase*` has the rest |
+| `Adds.ToManyPagesTakeFew*` | Right. Its bound of 5 round trips is LE2's test |
+| `WriteLimit.KeysThatWereBound*` | Its timeout had become five minutes in every build. Under ThreadSanitizer, on busy cores, its commits took 23 to 28 s, with one key or 601, so their size is the cause. Other builds have 30 s again. That one has five minutes for the whole suite, which has another commit as large |
+| `FaultyArchive.C1*` | Stricter, by reading. The same commit must be reached, and the loss of the torn one reported |
+| `ArchiveFiles.MF10*` | Weaker, as the test now writes the mark itself. `Machine.short_archives.mf10*` needs a real server to write it |
+
 ## Failures that had not been traced
 
 No limit was changed.

@@ -43,4 +43,26 @@ All of this ran on 0.3.0, on four cores of a shared machine.
 | KB8 | A backup beside three writers outlasted 30 switchovers. It was stopped during each |
 | KD15 | conda-forge still offered only etcd 3.4 |
 
+## A third try at overload
+
+None of it failed surely, so there is still no test. It ran at c88319a6 on four cores of a machine whose load was 50 to 170, and like runs differed twofold.
+The profiles had 400,000 objects, and ran for 8 to 20 s. Rates are edits a second.
+
+| | What was tried | Done |
+|---|---|---|
+| KD1 | `keys`, with 200 or 600 clients and a tenth 40 or 100 ms away, offered 600 and then 4,000 | 300 to 400 either way |
+| | 20 to 200 clients append 1 to 12 keys of 900 bytes, flat out, with a tenth 100 ms to 1 s away | One run with 100 clients, 12 keys and 300 ms fell from about 180 to between 0 and 72. Three like it did no less than with all near, and other runs were as mixed |
+| KD2 | `yard` on a cluster, with 300 clients, offered 200, 1,200 and 12,000; and bursts of eight times 200 | 200, 1,200 and 2,000, with no takeover. A burst drained in a second |
+| KD3 | `tangle` and `roam`, offered 12,000, with 50 clients and then 1,000 or 600 | From 400 to 600, and from 400 to 310 |
+| KD8 | `yard` and `tangle` with forces of 100 ms, offered two or three times what they carried, and then 12,000 | From 540 to 600, and from 210 to 210. The first collapse took six minutes, and [may have been the machine's](56-slack-for-the-cleaner.md) |
+| LB4 | Nothing further, as it has no known trigger | |
+
+## Three tests that could pass by luck
+
+| | Why | Now |
+|---|---|---|
+| Q6 | Inferred: a quiet machine kept the pause under 0.25 s | The server may work for 0.1 s of CPU during one wait. It took 0.63 |
+| KC6 | Quick readers took their replies as they were made: 125 MiB | Their links are slow: 234 MiB |
+| U4, on a full disk | The page file had grown ahead, so there was room to fold: 130 MiB | The test cuts that room off, as the simulator's does: over 430 MiB |
+
 [Entry 96](96-weakened-tests-and-promises.md) has the tests that had been loosened.

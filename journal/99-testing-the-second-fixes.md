@@ -21,20 +21,29 @@ The fixes that caused NG1, NG7 and NG9 were undone. No fix of the other NG, NH a
 
 [Entry 96](96-weakened-tests-and-promises.md) has the earlier ones. The last test of the cluster read the changes that are called tightened.
 
-| Test | What was weaker | Since then |
+A model that wrote none of these tests or fixes then brought the old forms back from the history. It ran each on four busy cores, and three times with stalls of 500 ms.
+Bounds leave out the time for which the test's own process stands still. Each form fails on 0.3.0, except for NA4, MG7, ME11, NF7 and MA9, which pass there, and NA9, whose flag it lacks.
+
+| Test | What was weaker | What became of it |
 |---|---|---|
-| KD12, KD13, NA3, NA8, NA9 | A longer timeout, fewer faults or fewer checks | Tightened. NA8 still has one member for three, and NA9 checks only its first value |
+| KD12, KD13, NA3 | A longer timeout, fewer faults or fewer checks | Their fixers tightened them |
+| NA8, NA9 | One member for three; only the first value was checked | The old forms are in `Cluster.rotten_log`. NA9's no longer takes a refusal |
 | `three_go_on_after_a_power_cut*` | It needed `vouch` | `replace` goes on unaided again |
-| `LA4OldPagesThatLackNothing*` | It was removed | It is a case of NE4's expected failure |
-| `MD7AfterOneTaskHasMerged*` | The claim's own thread merges | The old case is ND8's expected failure |
-| TR4 at a new address | It takes a prompt refusal, and success after `vouch` | Unchanged. The old form fails |
-| `IsRepairedFromTheStore*` | A member withholds one page, not all | Unchanged |
-| NA1, MF16, `Takeover.MF2*` | No `dissolve`; no later commit; no injected failure | Unchanged |
-| NA5, NA6, LD3, ME6, MH1, MH2 | Bounds of 15 to 30 s became 60 | Unchanged. The old forms pass |
-| BR3, BT2, KC9, KD4, MA4, MG2, MG4, MG6, MG7, NA4, NA7, NB1 | They run only in the simulator | Unchanged. The old forms pass, but see BR3 below |
-| KE3, MA9, MF10, NF7 | Simulated, stubbed or a unit test | Unchanged. The old forms pass |
-| ME10, ME11, MF4, MF9 | They wait up to 60 s. Nothing checks that MF9's mark precedes the first commit | Unchanged. The old forms pass |
-| `archive_beside_the_log` | If the archive was behind, it takes any exit code, and not only 23 | Unchanged |
+| `LA4OldPagesThatLackNothing*` | It was removed | It is a case of NE4's test |
+| `MD7AfterOneTaskHasMerged*` | The claim's own thread merges | The old case is ND8's test |
+| TR4 at a new address | It takes a prompt refusal, and success after `vouch` | The old form fails, so it is a known issue |
+| `IsRepairedFromTheStore*` | A member withholds one page, not all | The old test was wrong. It fails, as it needs a copy to finish with a damaged page, which is KA13. The assertions are the same |
+| NA1, MF16, `Takeover.MF2*` | No `dissolve`; no later commit; no injected failure | The old forms are in `Cluster.hidden_files` and `Machine.full_archive_takeover` |
+| NA5, LD3, MH1, MH2, ME10, ME11, MF4 | Bounds of 3 to 33 s became 60 | The bounds are back |
+| NA6 | 15 s became 60 | The warning takes 12 s by design. So `Cluster.settling` needs one try within 15 s, and may repeat it |
+| ME6 | Nothing | The old bound was 60 s too |
+| BR3 | A timeout of 10 s became 60 | As strict. It has real processes, and its sector stays stuck for good |
+| BT2, KC9, KD4, MA4, MA9, MG2, MG4, MG6, MG7, NA4, NA7, NB1 | They ran only in the simulator | The old forms are in `tests/machine` and `tests/cluster` |
+| KE3 | The same | Five cuts must still pause saves for under 2 s, but up to three more may not. The old form failed one shaken run of three, at 2.6 s. On 0.3.0 each cut took over 3 s |
+| NF7 | A unit test | The old timeout of 10 s failed every shaken run. `Machine.crowd_on_a_chain` has its load, and counts the parts of the answers instead |
+| MF9 | Nothing checked that the mark precedes the first commit | The old form is back. It waits for the mark only if the commit took its whole 0.8 s |
+| MF10 | A unit test | It never had another. `Machine.short_archives.mf10*` is new |
+| `archive_beside_the_log` | It took any exit code if the archive was behind | It takes only 23 |
 
 Another model ran 85 removed expected failures as they had been, at about 4fe9e470. 79 passed, and NC7's did once it was given 0.3.0. KA4's set-up is now refused, ME9's had a wrong pattern, and TR4's is above.
 KC6's still failed, and is listed again. BR3's lost its connection with six tests on three cores, and passed in a second run. That was not traced.

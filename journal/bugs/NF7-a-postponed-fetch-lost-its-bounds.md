@@ -8,6 +8,6 @@
 
 **Fix.** A fetch is postponed at most once, and only at its first read.
 
-**Test.** `CrowdOfReads.NF7*`, which fails without the fix. The finder's test on real processes passes, but rests on a timeout, so it was not kept.
+**Test.** `CrowdOfReads.NF7*`, which fails without the fix. `Machine.crowd_on_a_chain` has the finder's load.
 
 **Cost.** A crowd that meets a bad sector at a later read, as below a cold branch of an index, can still take every thread.

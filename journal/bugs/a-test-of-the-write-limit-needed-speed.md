@@ -4,9 +4,9 @@
 
 **How it showed.** `WriteLimit.KeysThatWereBound*` got `OutcomeUnknown` for a commit of 128 MiB.
 
-**Cause.** Inferred: the commit outlasted the default timeout of 30 s. Another loaded run took 160 s for the test's three commits.
+**Cause.** The commit outlasted the default timeout of 30 s. In another loaded run each took 23 to 28 s, against 5 to 6 with no sanitizer.
 
-**Fix.** That connection waits five minutes. The test deals no fault, and its assertions are the same. Nobody else has checked this change.
+**Fix.** Under that sanitizer alone, the suite waits five minutes. The test deals no fault, and its assertions are the same. [Another model](../96-weakened-tests-and-promises.md) checked the first fix, and narrowed it to this.
 
 **Test.** The same.
 

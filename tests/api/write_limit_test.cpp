@@ -3,7 +3,13 @@
 namespace strake::test {
 namespace {
 
-using WriteLimit = DatabaseTest;
+class WriteLimit : public DatabaseTest {
+#ifdef __SANITIZE_THREAD__
+ protected:
+  // It makes a commit at the limit take about as long as the default timeout.
+  WriteLimit() { db = connect({.timeout = hang_time}); }
+#endif
+};
 
 TEST_F(WriteLimit, E42UploadsDoNotCountTowardsWhatATransactionWrites) {
   const std::string batch(2 << 20, 'u');
@@ -42,14 +48,12 @@ TEST_F(WriteLimit, R3NorDoSmallOnes) {
 }
 
 TEST_F(WriteLimit, KeysThatWereBoundWithinItAreCommitted) {
-  // Under a sanitizer, so large a commit can outlast the default timeout.
-  Database patient = connect({.timeout = std::chrono::minutes(5)});
   for (const int count : {1, 600, 601}) {
     const auto key = [](int number) { return std::to_string(number) + std::string(1000, 'k'); };
     const ObjectId id = create("part");
     const IndexId index =
         db.update([&](Transaction& tx) { return tx.create_index(std::to_string(count)); });
-    Transaction tx = patient.begin();
+    Transaction tx = db.begin();
     for (int i = 0; i < count; ++i) tx.bind(index, key(i), id);
     // With the leaf locked whole, the commit must split it by itself.
     if (count == 601) std::ignore = tx.scan(index, KeyRange{.from = "z"});

@@ -4,7 +4,16 @@ import os
 
 from machines import Cluster
 
-from harness import HANG_TIME, MIB, cli, fill, make_objects, small_disk, succeed, within
+from harness import (
+    MIB,
+    Stopwatch,
+    cli,
+    fill,
+    in_time,
+    make_objects,
+    small_disk,
+    succeed,
+)
 
 INCOMPLETE = 23
 
@@ -26,7 +35,11 @@ def test_mf4_a_restore_knows_that_it_is_short():
     fill(disk)
     cluster.primary().kill()
     cluster.put("part", "confirmed")
-    assert within(HANG_TIME, lambda: "was behind" in cli("verify", disk).stdout)
+    cluster.await_problem("is stuck")
+    Stopwatch().wait_for(3)
+    for machine in cluster.machines:
+        machine.kill()
+    assert "was behind" in cli("verify", disk).stdout
     assert cli("restore", "backup", "short", "--archive", disk).returncode == INCOMPLETE
 
 
@@ -39,7 +52,8 @@ def test_me11_a_backup_gets_past_a_file_that_cannot_be_copied():
     lost.kill()
     cluster.put("part", "confirmed")
     succeed(cluster.cli("backup", "later"))
-    await_sound_archive(cluster)
+    with in_time(15):
+        await_sound_archive(cluster)
     for machine in cluster.others(lost):
         machine.kill()
     for backup in "backup", "later":

@@ -12,7 +12,7 @@ from pathlib import Path
 from machines import PORT, Cluster, shell
 from reach import NameServer, named_cluster, use_numbers
 
-from harness import HANG_TIME, Fault, within
+from harness import HANG_TIME, Fault, in_time, within
 
 CLIENTS = "192.0.2.100"
 VALUES = map(str, itertools.count())
@@ -100,7 +100,8 @@ def test_a_link_loses_large_packets():
     cluster = Cluster(wired=True).form()
     for sender, receiver in links(cluster):
         receiver.drop(f"ip saddr {sender.host} meta length > 1400")
-        await_warning(cluster, f"{receiver.name} cannot reach {sender.name}")
+        with in_time(15):
+            await_warning(cluster, f"{receiver.name} cannot reach {sender.name}")
         cluster.heal()
         cluster.await_whole()
 
@@ -113,6 +114,8 @@ def hide_from_clients(cluster, machine):
 def test_clients_miss_the_primary():
     cluster = Cluster(wired=True).form()
     hide_from_clients(cluster, cluster.primary())
+    with in_time(25):
+        expect_service(cluster)
     lose_each(cluster)
 
 

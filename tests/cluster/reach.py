@@ -6,12 +6,13 @@ import shutil
 import socket
 import struct
 import threading
+import time
 from pathlib import Path
 
 from machines import PORT, Cluster, shell
 
 import harness
-from harness import HANG_TIME, within
+from harness import HANG_TIME, in_time, within
 
 SLOW_LOOKUP = 2  # Seconds. A member gives up a dial after one.
 
@@ -122,19 +123,36 @@ def test_members_link_again_while_lookups_are_slow():
     cluster.await_whole()
 
 
-def test_a_member_is_found_behind_many_silent_addresses():
+def cluster_with_silent_addresses(count):
+    """Also gives what puts those before the second member's own."""
     # All in one range, so that the resolver keeps their order.
-    *silent, own = (f"192.0.2.{200 + number}" for number in range(13))
+    *silent, own = (f"192.0.2.{200 + number}" for number in range(count + 1))
     others = "192.0.2.1 db1\n192.0.2.3 db3\n"
     cluster = named_cluster(hosts=f"{others}{own} db2\n", host_conf="multi on\n")
     shell(f"ip addr add {own}/24 dev eth0", cluster.machines[1])
     use_numbers(cluster.form())
+    hosts = others + "".join(f"{host} db2\n" for host in [*silent, own])
+    return cluster, lambda: Path("hosts").write_text(hosts)
+
+
+def test_a_member_is_found_behind_many_silent_addresses():
+    cluster, put_them_first = cluster_with_silent_addresses(12)
     for machine in cluster.machines:
         machine.kill()
-    Path("hosts").write_text(others + "".join(f"{host} db2\n" for host in [*silent, own]))
+    put_them_first()
     for machine in cluster.machines:
         machine.start()
     cluster.await_whole()
+
+
+def test_those_that_run_find_it_there_in_25_s():
+    cluster, put_them_first = cluster_with_silent_addresses(8)
+    put_them_first()
+    time.sleep(4)  # For the others to look its name up again.
+    cluster.machines[1].stop()
+    cluster.machines[1].start()
+    with in_time(25):
+        cluster.await_whole()
 
 
 def test_a_names_second_address_is_tried_if_the_first_is_silent():
@@ -212,8 +230,9 @@ def test_etcd_moves_if_only_root_could_make_that_again():
     parent.parent.chmod(0o555)
     shutil.rmtree(parent.rename(parent.with_name("gone")))
     links = [machine.folder / "etcd" for machine in cluster.machines]
-    assert within(HANG_TIME, lambda: all(link.exists() for link in links))
-    cluster.await_whole()
+    with in_time(33):
+        assert within(HANG_TIME, lambda: all(link.exists() for link in links))
+        cluster.await_whole()
     assert cluster.get("part") == "saved"
     for machine in cluster.machines:
         machine.stop()  # So that they leave nothing in /dev/shm.

@@ -1,12 +1,25 @@
-"""Rot in a member's log."""
+"""Rot in a member's log or journal."""
 
 import contextlib
 import re
+import subprocess
+import time
 
 from machines import Cluster
 
-from harness import HANG_TIME, cli, make_objects, succeed, within
-from operating import flip
+from harness import (
+    BIN,
+    HANG_TIME,
+    Fault,
+    Server,
+    Stopwatch,
+    cli,
+    in_time,
+    make_objects,
+    succeed,
+    within,
+)
+from operating import flip, stop_with_pages_stored
 
 
 def test_of_old_versions_makes_a_view_run_again():
@@ -66,3 +79,94 @@ def test_that_a_start_has_cut_off_is_not_forgotten():
     last.stop()
     assert "may lack commits" in cli("verify", last.folder).stderr
     assert "--anyway" in cli("cluster", "force", last.folder).stderr
+
+
+def cluster_with_eight_values(repeats=1):
+    cluster = Cluster().form()
+    for number in range(8):
+        cluster.put(f"part-{number}", f"the-value-{number}." * repeats)
+    cluster.await_whole()
+    cluster.await_same_commit()
+    return cluster
+
+
+def kill_all_when_idle(cluster):
+    Stopwatch().wait_for(2)  # For each to note how far its log goes.
+    for machine in cluster.machines:
+        machine.kill()
+
+
+def overwrite_value(machine, number):
+    """Two blocks, which is more than parity makes up for."""
+    with min(machine.folder.glob("log/segment-*")).open("r+b") as log:
+        offset = log.read().index(f"the-value-{number}.".encode())
+        log.seek(offset - offset % 4096)
+        log.write(b"\1" * 8192)
+
+
+def test_one_of_three_that_has_lost_its_end_is_not_forced_unasked():
+    kill_all_when_idle(cluster := cluster_with_eight_values())
+    overwrite_value(member := cluster.machines[1], 2)
+    member.start()
+    time.sleep(2)
+    member.stop()
+    if cli("cluster", "force", member.folder).returncode == 0:
+        member.start()
+        assert cluster.get("part-7") == "the-value-7."
+
+
+def test_a_killed_member_is_forced_up_to_its_damaged_commit():
+    kill_all_when_idle(cluster := cluster_with_eight_values())
+    overwrite_value(last := cluster.machines[1], 7)
+    succeed(cli("cluster", "force", last.folder, "--anyway"))
+    last.start()
+    for number in range(7):
+        assert cluster.get(f"part-{number}") == f"the-value-{number}."
+
+
+def test_of_two_stopped_members_is_mended_by_the_third():
+    cluster = cluster_with_eight_values()
+    for machine in reversed(cluster.machines):
+        machine.stop()
+    for number, machine in enumerate(cluster.machines[1:], 1):
+        overwrite_value(machine, 2 * number)
+    for machine in cluster.machines:
+        machine.start()
+    with in_time(15):
+        assert cluster.get("part-7") == "the-value-7."
+
+
+def test_read_errors_that_pass_need_no_new_history():
+    kill_all_when_idle(cluster := cluster_with_eight_values(900))
+    others, text = cluster.machines[1:], "the-value-3."
+    log = min(others[0].folder.glob("log/segment-*")).read_bytes()
+    places = log.index(text.encode()), log.rindex(text.encode())
+    fault = Fault("bad-sectors", "/log/segment").begin(f"{at} {text}" for at in places)
+    for machine in others:
+        serve = [BIN / "strake", "serve", machine.folder, "--memory", "256MiB"]
+        machine.process = subprocess.Popen([*fault.launcher, *serve])
+    time.sleep(3)
+    fault.end()
+    for machine in cluster.machines:
+        machine.kill()
+        machine.start()
+    with in_time(15):
+        assert cluster.get("part-7") == "the-value-7." * 900
+
+
+def test_of_the_journal_is_rewritten_or_reported_at_a_join():
+    cluster = Cluster()
+    first, joiner, _ = cluster.machines
+    server = Server(folder=first.folder)
+    make_objects(server.connect())
+    stop_with_pages_stored(server)
+    cluster.begin()
+    cluster.put("part", "steel")
+    for journal in first.folder.glob("state/journal*"):
+        flip(journal, 20)
+    joiner.enter("join", url=cluster.url)
+    joiner.start()
+    with in_time(25):
+        cluster.await_status(
+            lambda status: joiner.name in status["in_sync"] or "journal" in str(status["problems"])
+        )

@@ -1,8 +1,9 @@
 """What readers of very full pages make the server hold is within --memory."""
 
 import strake
-from harness import Server, background, make_objects
+from harness import Server, background, make_objects, within
 from operating import stop_with_pages_stored
+from relay import Relay
 
 
 def test_many_at_once():
@@ -14,10 +15,10 @@ def test_many_at_once():
             tx.write(part, bytes(2000))
     stop_with_pages_stored(server)
     server.start()
-    guest = server.account("guest", "read-only")
-    connections = [strake.connect(guest, timeout=60) for _ in range(200)]
-    for reader in [
-        background(one.view, lambda view: view.prefetch(parts[:4000])) for one in connections
-    ]:
-        reader.join()
-    assert server.peak_memory() < 160, f"{server.peak_memory():.0f} MiB under a bound of 128"
+    relay = Relay(server, server.account("guest", "read-only"), backlog=1)
+    connections = [strake.connect(relay.url, timeout=60) for _ in range(200)]
+    relay.rate["down"] = 100_000  # So that their replies are all on the way at once.
+    for one in connections:
+        background(one.view, lambda view: view.prefetch(parts[:4000]))
+    exceeded = within(30, lambda: server.peak_memory() >= 160)
+    assert not exceeded, f"{server.peak_memory():.0f} MiB under a bound of 128"

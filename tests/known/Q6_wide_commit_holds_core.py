@@ -1,6 +1,8 @@
 """Others are answered while a commit of over a million pages is logged and published."""
 
+import os
 import time
+from pathlib import Path
 
 from harness import Server, expect_good_end
 
@@ -17,14 +19,20 @@ with strake.connect(url, timeout=60).begin() as tx:
 """
 
 
+def cpu_seconds(server):
+    fields = Path(f"/proc/{server.process.pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def test_1500000_pages():
     server = Server(memory="8GiB")  # With less, so many locks would end the session.
     db = server.connect()
     writer, longest = server.python(WIDE_COMMIT, 1_500_000), 0
     while writer.poll() is None:
-        began = time.monotonic()
+        began, worked = time.monotonic(), cpu_seconds(server)
         db.status_json()  # It takes the core, and not the disk.
-        longest = max(longest, time.monotonic() - began)
+        # A busy machine lengthens the wait, but not the work that was done during it.
+        longest = max(longest, min(time.monotonic() - began, cpu_seconds(server) - worked))
         time.sleep(0.01)
     expect_good_end(writer)
-    assert longest < 0.25, f"the server answered nobody for {longest:.1f} s"
+    assert longest < 0.1, f"the server answered nobody for {longest:.2f} s of its work"

@@ -3,7 +3,16 @@
 import os
 
 import strake
-from harness import HANG_TIME, MIB, Server, background, fill, make_objects, small_disk, write
+from harness import (
+    HANG_TIME,
+    MIB,
+    Server,
+    background,
+    fill,
+    make_objects,
+    small_disk,
+    write,
+)
 from relay import Relay
 
 
@@ -41,12 +50,16 @@ def test_hundreds_of_large_commits():
 
 
 def test_restart_on_a_full_disk():
-    disk = small_disk("1500M")
+    disk = small_disk("2500M")
     server = Server(folder=disk / "db", memory="4GiB")
     db = server.connect(timeout=HANG_TIME)
-    for name in range(40):
-        make_objects(db, data=bytes(10 * MIB), file=str(name))
+    for name in range(70):
+        make_objects(db, data=b"p" * 10 * MIB, file=str(name))
     server.kill()
+    # The page file loses its spare room, as if it had not kept ahead of the commits.
+    with (server.folder / "pages/images").open("r+b") as images:
+        slabs = iter(lambda: images.read(4 * MIB), b"")
+        images.truncate(max(images.tell() for slab in slabs if slab != bytes(len(slab))))
     fill(disk)
     server.memory = "128MiB"
     server.start()

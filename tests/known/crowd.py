@@ -6,7 +6,7 @@ import resource
 import time
 
 import strake
-from harness import background
+from harness import Stopwatch, background
 
 
 class Crowd:
@@ -16,6 +16,7 @@ class Crowd:
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         self.rate, self.done, self.longest_wait = rate, 0, 0
+        self._watch = Stopwatch()
         for db in [server.connect() for _ in range(size)]:
             background(self._work, db, size, update)
 
@@ -24,8 +25,8 @@ class Crowd:
             ended, pause = time.monotonic(), random.expovariate(1 / size)
             while (left := ended + pause / self.rate - time.monotonic()) > 0:
                 time.sleep(min(left, 0.25))
-            began = time.monotonic()
+            began = self._watch.seconds
             with contextlib.suppress(strake.Error):
                 db.update(update)
                 self.done += 1
-            self.longest_wait = max(self.longest_wait, time.monotonic() - began)
+            self.longest_wait = max(self.longest_wait, self._watch.seconds - began)

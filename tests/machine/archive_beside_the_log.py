@@ -23,10 +23,12 @@ from harness import (
     write,
 )
 
+INCOMPLETE = 23
+
 
 def restored(archive, name, *, behind=False):
     done = cli("restore", "backup", name, "--archive", archive)
-    if not (behind and "was behind" in done.stderr):
+    if not (behind and done.returncode == INCOMPLETE and "was behind" in done.stderr):
         succeed(done)
     server = Server()
     server.kill()

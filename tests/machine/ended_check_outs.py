@@ -26,6 +26,32 @@ def expect_bens_edit_to_stay(ana, ben, part):
     assert read(ben, part) == b"Ben", "the old draft has replaced Ben's edit"
 
 
+def test_forgotten_before_4096_more():
+    server = Server()
+    ben = server.connect()
+    ana, leaver = (strake.connect(server.account(name, "read-write")) for name in ("ana", "leaver"))
+    part, *others = make_objects(ben, 4097)
+    numbers = [ana.check_out(part), *(leaver.check_out(other) for other in others)]
+    for number in numbers:
+        ben.forget_check_out(number)
+    write(ben, part, b"Ben")
+    expect_bens_edit_to_stay(ana, ben, part)
+
+
+def test_forgotten_and_then_covered_by_one_of_its_file():
+    def edit(tx):
+        tx.require_check_out(number)
+        tx.write(part, tx.read(part) + b"+")
+
+    server = Server()
+    db = server.connect()
+    [part] = make_objects(db)
+    file = db.view(lambda view: view.file("parts"))
+    server.connect().forget_check_out(db.check_out(part))
+    number = db.check_out(files=file)
+    db.update(edit)
+
+
 def test_forgotten_before_a_restore():
     server = Server()
     ben, ana = server.connect(), strake.connect(server.account("ana", "read-write"))

@@ -5,31 +5,60 @@ from pathlib import Path
 
 import harness
 from harness import HANG_TIME, Fault, Server, background, cli, skip_without, succeed, within
+from operating import archived, put, replace_by_a_restore
 
 OLD_DISK = 19
 
 
-def test_mf16_it_is_taken_over_and_back():
+def expect_refusal(server, folder):
+    refused = cli("serve", folder, "--listen", "127.0.0.1:0", *server.flags)
+    assert refused.returncode == OLD_DISK, refused
+
+
+def take_over_a_full_one():
+    """Gives the stopped server, its earlier folder and the archive's disk."""
     disk = harness.small_disk("64m")
     server = Server("--archive", disk / "archive")
     earlier = server.folder
+    put(server, "old")
     succeed(server.cli("backup", "backup"))
     server.stop()
     succeed(cli("restore", "backup", "later", *server.flags))
     harness.fill(disk)
-
-    def expect_refusal(folder):
-        refused = cli("serve", folder, "--listen", "127.0.0.1:0", *server.flags)
-        assert refused.returncode == OLD_DISK, refused
-
     server.folder = Path("later").resolve()
     server.start()
+    put(server, "confirmed")
     server.stop()
-    expect_refusal(earlier)
+    return server, earlier, disk
+
+
+def test_mf2_the_earlier_folder_is_barred_once_there_is_room():
+    server, earlier, disk = take_over_a_full_one()
+    (disk / "filler").unlink()
+    expect_refusal(server, earlier)
+
+
+def test_mf16_it_is_taken_over_and_back():
+    server, earlier, _ = take_over_a_full_one()
+    expect_refusal(server, earlier)
     succeed(cli("adopt", earlier, "--current"))
-    expect_refusal("later")
+    expect_refusal(server, "later")
     server.folder = earlier
     server.start()
+    assert succeed(server.cli("get", "part")) == "old"
+
+
+def test_mf16_it_is_taken_back_after_the_later_history_has_filled_it():
+    disk = harness.mount("archive", "-t", "tmpfs", "-o", "size=128m", "small")
+    server = archived()
+    earlier = replace_by_a_restore(server)
+    expect_refusal(server, earlier)
+    harness.fill(disk)
+    adopted = cli("adopt", earlier, "--current")
+    assert adopted.returncode == 0, adopted.stderr
+    server.folder = earlier
+    server.start()
+    assert succeed(server.cli("get", "part")) == "old"
 
 
 def test_nf1_one_that_is_recorded_needs_no_flush_at_later_starts():

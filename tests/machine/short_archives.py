@@ -2,10 +2,11 @@
 
 import os
 import shutil
+import time
 from pathlib import Path
 
 import harness
-from harness import HANG_TIME, Server, cli, require, succeed, within
+from harness import HANG_TIME, Server, cli, in_time, require, succeed, within
 
 INCOMPLETE = 23
 
@@ -116,6 +117,38 @@ def test_mf9_one_that_a_start_left_out_says_so_until_a_backup():
     succeed(cli("restore", "later", "whole", "--archive", "archive"))
 
 
+def test_mf9_it_says_so_before_that_start_commits():
+    disk = harness.small_disk("400m")
+    server = archived_server(disk / "archive", folder=disk / "db")
+    server.stop()
+    server.flags = ()
+    server.start()
+    began = time.monotonic()
+    succeed(server.cli("put", "part", input="second"))
+    if time.monotonic() - began > 0.8:  # A commit waits no longer for an archive.
+        await_notice(disk / "archive")
+    server.kill()
+    assert cli("restore", "backup", "short", "--archive", disk / "archive").returncode == INCOMPLETE
+
+
+def test_mf10_one_that_commits_outrun_says_so():
+    slow = harness.Fault("slow-force", Path("archive").resolve())
+    server = archived_server("archive", launcher=slow.launcher)
+    db = server.connect()
+    [part] = harness.make_objects(db)
+    slow.begin()
+    harness.repeat(harness.write, db, part, b"later", pause=0.01)
+
+    def restore_is_short():
+        shutil.rmtree("short", ignore_errors=True)
+        with server.frozen():
+            done = cli("restore", "backup", "short", "--archive", "archive")
+        return done.returncode == INCOMPLETE and "was behind" in done.stderr
+
+    await_notice("archive")
+    assert within(HANG_TIME, restore_is_short)
+
+
 def test_me10_one_whose_newest_file_is_read_only_says_so_until_a_backup():
     launcher = ("setpriv", "--bounding-set", "-dac_override") if os.geteuid() == 0 else ()
     server = archived_server("archive", launcher=launcher)
@@ -126,6 +159,7 @@ def test_me10_one_whose_newest_file_is_read_only_says_so_until_a_backup():
     succeed(server.cli("put", "part", input="second"))
     await_notice("archive")
     succeed(server.cli("backup", "later"))
-    await_health(server)
+    with in_time(15):
+        await_health(server)
     server.stop()
     succeed(cli("restore", "backup", "whole", "--archive", "archive"))
