@@ -40,7 +40,7 @@ Bounds leave out the time for which the test's own process stands still. Each fo
 | BR3 | A timeout of 10 s became 60 | As strict. It has real processes, and its sector stays stuck for good |
 | BT2, KC9, KD4, MA4, MA9, MG2, MG4, MG6, MG7, NA4, NA7, NB1 | They ran only in the simulator | The old forms are in `tests/machine` and `tests/cluster` |
 | KE3 | The same | Five cuts must still pause saves for under 2 s, but up to three more may not. The old form failed one shaken run of three, at 2.6 s. On 0.3.0 each cut took over 3 s |
-| NF7 | A unit test | The old timeout of 10 s failed every shaken run. `Machine.crowd_on_a_chain` has its load, and counts the parts of the answers instead |
+| NF7 | A unit test | The old timeout of 10 s failed every shaken run. `Machine.crowd_on_a_chain` has its load, and needs each answer to come in parts. That fails without the fix |
 | MF9 | Nothing checked that the mark precedes the first commit | The old form is back. It waits for the mark only if the commit took its whole 0.8 s |
 | MF10 | A unit test | It never had another. `Machine.short_archives.mf10*` is new |
 | `archive_beside_the_log` | It took any exit code if the archive was behind | It takes only 23 |

@@ -29,10 +29,10 @@ def test_thirty_clients():
     server.start()
     clients = [server.connect(timeout=HANG_TIME) for _ in range(30)]
     views = [db.begin_view() for db in clients]
-    before = sum(db.counters().round_trips for db in clients)
+    before = {db: db.counters().round_trips for db in clients}
     slow.begin()
     with ThreadPoolExecutor(len(views)) as pool:
         list(pool.map(lambda view: view.prefetch(links[:1], strake.Follow()), views))
     # The reads take 16 s, so a fetch that keeps its bound on time is answered in parts.
-    trips = sum(db.counters().round_trips for db in clients) - before
-    assert trips > 1.5 * len(clients), f"{trips} round trips"
+    trips = [db.counters().round_trips - before[db] for db in clients]
+    assert min(trips) > 1, f"{trips} round trips"
