@@ -72,6 +72,7 @@ def test_given_up_with_its_page():
     ana.check_out(part, "bilge pump")
     stop_with_pages_stored(server)
     replace_stored(server, b"bilge pump", b"BILGE PUMP")
+    (server.folder / "state/check-outs").unlink()
     server.start()
     done = server.cli("lost", "--erase")
     require(not ben.check_outs(), f"the check-outs to be given up: {done}")

@@ -1,19 +1,39 @@
-"""What is checked out cannot be claimed by others, even while the check-outs cannot be read."""
+"""Damage to the page of check-outs stops no save, and lets nobody at what is checked out."""
 
 import unittest
 
 import strake
-from harness import Server, make_objects, replace_stored
+from harness import HANG_TIME, Server, make_objects, replace_stored, succeed, within, write
 from operating import stop_with_pages_stored
 
 
-def test_after_a_start():
+def stop_with_damage():
+    """Returns the server, the objects that another account has checked out, and a free one."""
     server = Server()
     with strake.connect(server.account("ann", "read-write")) as db:
+        [free] = make_objects(db, file="free")
         db.check_out(parts := make_objects(db), "new piping")
     stop_with_pages_stored(server)
     replace_stored(server, b"new piping", b"NEW PIPING")
+    return server, parts, free
+
+
+def test_after_a_start():
+    server, parts, _ = stop_with_damage()
+    (server.folder / "state/check-outs").unlink()
     server.start()
     unittest.TestCase().assertRaises(
         (strake.Corrupt, strake.Claimed), server.connect().claim, parts
     )
+
+
+def test_saves_go_on_and_the_page_is_mended():
+    server, parts, free = stop_with_damage()
+    server.start()
+    db = server.connect()
+    make_objects(db, file="too new to be checked out")
+    write(db, free, b"1")
+    unittest.TestCase().assertRaises(strake.Claimed, write, db, parts[0], b"1")
+    images = server.folder / "pages/images"
+    assert within(HANG_TIME, lambda: b"new piping" in images.read_bytes())
+    succeed(server.cli("backup", "backup"))

@@ -15,9 +15,11 @@ constexpr std::uint64_t index_overhead = 192;
 Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
                    std::uint64_t memory_bytes, bool importing)
     : file(disk, root.identity, memory_bytes),
+      second_copy(disk, root.identity),
       kept_log(segments),
       index(memory_bytes, *snapshots, file.slabs(), kept_log),
-      builder(index, file, kept_log, [this](PageId page) { return ledger.file_of(page); }),
+      builder(index, file, second_copy, kept_log,
+              [this](PageId page) { return ledger.file_of(page); }),
       ledger(disk, root.identity.salt),
       backlog(root.replay),
       page_limit(index, builder, importing),

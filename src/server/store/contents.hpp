@@ -41,6 +41,7 @@ class Contents {
 
   const std::shared_ptr<Snapshots> snapshots = std::make_shared<Snapshots>();
   PageFile file;
+  SecondCopy second_copy;
   KeptLog kept_log;
   PageIndex index;
   PageBuilder builder;

@@ -446,7 +446,22 @@ bool Maintenance::slabs_awaited() const {
   return usage.dead >= worth_it && slabs.overgrown();
 }
 
+void Maintenance::copy_check_outs() {
+  check_outs_copied_ = check_outs_copied_.value_or(0);
+  PageIndex& index = contents_.index;
+  if (!options_.copies_check_outs || index.head(check_out_page).newest == 0) return;
+  const ImageAddress base = index.base_address(check_out_page);
+  if (base.commit == check_outs_copied_ || base.location.size() == 0 || index.damage().has(base.id))
+    return;
+  const auto recipe = index.recipe(base.id, base.commit, Use::no);
+  const auto images = recipe ? contents_.builder.build({*recipe}, Retry::no) : std::vector<Image>();
+  if (images.empty() || !images.front().page.whole()) return;
+  if (contents_.second_copy.read(base) || contents_.second_copy.write(images.front()))
+    check_outs_copied_ = base.commit;
+}
+
 Progress Maintenance::checkpoint(bool eager) {
+  if (!check_outs_copied_) copy_check_outs();
   if (holds_.checkpoints_paused() && !soon_short()) return Progress::none;
   const ReplayPoint cleaned = contents_.backlog.cleaned();
   const ReplayPoint replay = tail_.releasable(cleaned, space_.log_in_the_way());
@@ -468,6 +483,7 @@ Progress Maintenance::checkpoint(bool eager) {
   if (!due && !(eager && frees_space) && !may_free_state && !checkpoint_failed_)
     return Progress::none;
   checkpointed_ = now;
+  copy_check_outs();
   const auto write = [&] { return checkpoints_.write(replay, log_, options_.receipts_per_file); };
   bool written = write();
   while (!written && frees_space && space_.state_unreserved() && lend_log_to(state_folder))

@@ -91,6 +91,7 @@ class Maintenance {
   bool lend_log_to(const std::string& folder);
   [[nodiscard]] bool slabs_awaited() const;
   Progress checkpoint(bool eager);
+  void copy_check_outs();
   Progress draft_checkpoint();
   Progress record_log_end();
   void require_log();
@@ -114,6 +115,7 @@ class Maintenance {
   Time checkpointed_ = disk_.steady_now();
   Time drafted_;
   Scrub scrub_{disk_, contents_, checkpoints_, options_.scrub_period};
+  std::optional<CommitNumber> check_outs_copied_;  // Of the image. None until the first try.
   bool checkpoint_wanted_ = false;
   std::atomic<bool> checkpoint_failed_ = false;
   std::atomic<unsigned> stepping_ = 0;  // How many threads are in step().

@@ -63,6 +63,8 @@ struct StoreOptions {
   std::uint64_t steps_per_giving_back = 100;
   // Commit numbers leave memory for a file once there are this many.
   std::uint64_t receipts_per_file = 1 << 19;
+  // See SecondCopy. Without one, tests reach what happens when both are lost.
+  bool copies_check_outs = true;
 
   // A view can run again, whereas a full disk stops every writer.
   [[nodiscard]] std::uint64_t old_version_bytes_when_short() const {
@@ -87,7 +89,8 @@ struct StoreOptions {
             .batch_bytes = 16 << 10,
             .quiet_steps = 10,
             .steps_per_giving_back = 1,
-            .receipts_per_file = 16};
+            .receipts_per_file = 16,
+            .copies_check_outs = false};
   }
 };
 

@@ -124,8 +124,12 @@ void PageBuilder::fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry
   auto starts = file_.read(sources, retry, untried);
   for (auto start = starts.begin(); Recipe & recipe : recipes) {
     if (recipe.start) continue;
-    if (auto& page = *start++)
+    if (auto& page = *start++) {
       recipe.start = try_to_mend(recipe.id, std::move(*page), for_reader, retry, untried);
+    } else if (auto copy = second_copy_.read(recipe.source)) {
+      std::ignore = remnant_for(recipe, /*confirmed=*/false);  // So it is stored anew.
+      recipe.start = std::move(copy);
+    }
   }
 }
 

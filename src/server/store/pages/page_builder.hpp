@@ -1,6 +1,7 @@
 #pragma once
 #include "store/pages/page_index.hpp"
 #include "store/pages/read_orders.hpp"
+#include "store/pages/second_copy.hpp"
 #include "store/replica/page_version.hpp"
 
 namespace strake::storage {
@@ -11,8 +12,13 @@ namespace strake::storage {
 class PageBuilder {
  public:
   using FileOf = std::function<std::optional<FileId>(PageId)>;
-  PageBuilder(PageIndex& index, PageFile& file, const KeptLog& log, FileOf file_of)
-      : index_(index), file_(file), log_(log), file_of_(std::move(file_of)) {}
+  PageBuilder(PageIndex& index, PageFile& file, const SecondCopy& second_copy, const KeptLog& log,
+              FileOf file_of)
+      : index_(index),
+        file_(file),
+        second_copy_(second_copy),
+        log_(log),
+        file_of_(std::move(file_of)) {}
 
   // Gives readers, and commits that need a page, a place to turn to if it is damaged. It may wait.
   // Only while no other thread uses the builder.
@@ -80,6 +86,7 @@ class PageBuilder {
 
   PageIndex& index_;
   PageFile& file_;
+  const SecondCopy& second_copy_;
   const KeptLog& log_;
   const FileOf file_of_;
   Rescue rescue_;
