@@ -20,4 +20,7 @@ fix, and holds.
 
 **Still open.** The chunks that `drop_file` leaves: `Known.AF2*`. A chunk does not name its object or its file, so only a read of
 the whole database shows that it has no owner. A note in each chunk would change the format, and miss those already stored. A sweep
-that the server began by itself would erase data with nobody asking, to save only space. So no fix was attempted.
+that the server began by itself would erase data with nobody asking, to save only space.
+
+**Tried since.** Running the command's sweep straight after the drop makes the known test pass. It took 2.7 s for 500 MB, so most of an hour at 600 GB, for which a commit cannot wait
+and a program need not live. `LeftChunks.AF2OfADroppedFile*` also requires that the chunks stay until someone asks. It was not built in.

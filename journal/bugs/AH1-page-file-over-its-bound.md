@@ -32,3 +32,7 @@ stay full. Smaller slabs for a small database would change the file's format.
 **Since AR4 and BD1** the file also keeps room for unfolded redo, whose limit is twice the live bytes, up to 3 GiB. It can reach 9/8
 of the live bytes, plus 70 MB, plus 1.3 times the sum of that limit and twice the largest commit. Kept pages count as live (BL2). That is 3.7 times the live bytes up to 1.6 GB of them, and 1.5
 times from about 12 GB. These figures come from the code. Those above were measured before, and still apply to redo that adds nothing.
+
+**Tried since.** With the limit on unfolded redo cut to a tenth of the live bytes, all three known tests still fail. `large_saves`
+reached 2.6 times. A save that rewrites half the data needs old and new images at once, which is 1.5 times before any reserve. So for a small database no copy-on-write store can hold the bound.
+A lower limit also shortens the pause that commits ride out (BD3), so it was not kept.

@@ -36,3 +36,5 @@ Both expected failures had been wrong. The fault takes the first place that is r
 So no server could have passed them. Each now reads those pages first.
 
 **Open** (`AS3_crowd_at_a_bad_sector`). Saves stop at the cleaner's limit if folding or compaction waits for the sector.
+Letting folds pass a compaction that had taken 2 s did not help, since a fold met the sector itself. Taking a slow read for a failed one was rejected: a fold reads thousands of pages at once,
+so a slow disk would have sound ones listed as damaged.

@@ -16,5 +16,8 @@ than the backlog's limit leaves, or than a quarter of the disk's spare room. The
 **Cost.** The file is larger under load (AH1), and is 4/3 of its live bytes at rest, or 3 GiB more than it needs if that is less.
 
 **Open** (`Known.BD3*`). A pause that outlasts the room in hand still stops commits early, and soonest in a small database. Room for the whole
-limit would end that, but would keep every file of under 1.6 GB at three times its live bytes, even at rest. That was not tried.
+limit would end that, but would keep every file of under 1.6 GB at three times its live bytes, even at rest.
 Under load the log ran out too, which [entry 56](../56-slack-for-the-cleaner.md) mends.
+
+**Tried since.** With the whole limit in hand the known test passes, but `StorePages.AH1*` fails: the file is 1.66 times its live bytes, where the manual allows 1.5.
+Admitting on the disk's free space instead gives up AR4's rule, that no other program can take the room of admitted redo. Each cure breaks another promise, so neither was kept.
