@@ -1,0 +1,28 @@
+"""An old disk is refused if its archive's mark shows a commit or a change that it lacks."""
+
+from harness import attempt, cli, succeed
+from operating import archived, put, restore, serve_instead, starts_on
+
+
+def rolled_back(work):
+    """Does the work without the archive. Says whether the disk from before then starts with it."""
+    server = archived()
+    usual = server.flags
+    server.account("ann", "read-write")
+    server.stop()
+    succeed(attempt("cp", "-a", server.folder, "snapshot"))
+    succeed(cli("adopt", "snapshot", "--current"))  # So it looks as a volume's snapshot would.
+    serve_instead(server, server.folder)
+    work(server)
+    started = starts_on(server, "snapshot", *usual)
+    server.stop()
+    return started
+
+
+def test_of_a_commit():
+    assert not rolled_back(lambda server: put(server, "confirmed")), "the old disk is served"
+
+
+def test_of_a_revocation():
+    rolled_back(lambda server: succeed(cli("user", "revoke", server.folder, "ann")))
+    assert "revoked accounts" in restore("restored").stderr, "the old disk erased the warning"
