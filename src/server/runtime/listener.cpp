@@ -203,7 +203,8 @@ bool Listener::receive(std::uint64_t number, PendingClient& pending_client,
     const bool stays = !serves && route.rejection.holder.empty() && now < pending_client.held_until;
     if (route.members && kind == protocol::version && !(stays && pending_client.held)) {
       channel.send(protocol::ServerFrame(*route.members));
-      routing_.strays().on_hello(first_frame, !serves && !route.rejection.holder.empty(), now);
+      routing_.strays().on_hello(first_frame, pending_client.incoming_client.peer.address,
+                                 !serves && !route.rejection.holder.empty(), now);
     }
     pending_client.held = stays ? std::optional(first_frame) : std::nullopt;
     pending_client.held_until = std::min(pending_client.held_until, now + longest_hold);
@@ -246,8 +247,8 @@ void Listener::attend_to_held() {
 void Listener::admit(IncomingClient& incoming_client, Bytes first_frame,
                      const Routing::State& route) {
   protocol::Hello hello = decode_hello(first_frame);
-  incoming_client.seat =
-      routing_.strays().on_admitted(first_frame, std::move(incoming_client.seat));
+  incoming_client.seat = routing_.strays().on_admitted(first_frame, incoming_client.peer.address,
+                                                       std::move(incoming_client.seat));
   const std::string account = hello.account;
   const std::string secret = std::exchange(hello.secret, {});
   const auto finding =

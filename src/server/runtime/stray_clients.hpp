@@ -12,24 +12,29 @@ namespace strake::server {
 
 // From a standby: it has just sent a client on to the primary.
 struct SentOn {
-  // A client gives every member the same account and label, though it may call each from another
-  // address. Throws Malformed.
-  [[nodiscard]] static SentOn with(Bytes hello);
-  std::uint32_t hash = 0;
+  // `from` is HOST:PORT. Throws Malformed.
+  [[nodiscard]] static SentOn with(Bytes hello, std::string_view from);
+  std::uint32_t caller = 0;  // A hash of its account, label and host.
+  std::uint32_t hello = 0;  // Of all that it said, since it may call each member from another host.
 };
 
 // Finds out that clients cannot reach a primary which the members do reach: standbys keep sending
 // them on, and they never arrive. Thread-safe.
 class StrayClients {
  public:
+  struct Sample {
+    Buffer hello;
+    SentOn client;
+  };
+
   StrayClients();
 
-  void on_hello(const Buffer& hello, bool sent_on, Time now);
+  void on_hello(const Buffer& hello, std::string_view from, bool sent_on, Time now);
   // That client is no stray for as long as the result lives. It keeps `seat` as long.
-  [[nodiscard]] std::shared_ptr<const void> on_admitted(Bytes hello,
+  [[nodiscard]] std::shared_ptr<const void> on_admitted(Bytes hello, std::string_view from,
                                                         std::shared_ptr<const void> seat);
-  // The Hello of a client that this member has just sent on, if any. It may be a stranger's.
-  [[nodiscard]] std::optional<Buffer> take_sample(Time now);
+  // A client that this member has just sent on, if any. It may be a stranger.
+  [[nodiscard]] std::optional<Sample> take_sample(Time now);
 
   void expect(SentOn client, Time now);
   // Call it often.
@@ -44,11 +49,19 @@ class StrayClients {
     SentOn client;
     Time since;
   };
+  // Many clients may say the same, so one that arrives accounts for only a few that were sent on.
+  struct Excuses {
+    Time last = Time::min();
+    unsigned left = 0;
+  };
+
+  [[nodiscard]] bool account_for(const Expected& expected) STRAKE_REQUIRES(mutex_);
 
   mutable Mutex mutex_;
-  std::vector<Time> arrivals_ STRAKE_GUARDED_BY(mutex_);  // The last, for each hash.
+  std::vector<Time> arrivals_ STRAKE_GUARDED_BY(mutex_);  // The last, for each caller.
   std::vector<std::weak_ptr<void>> connected_ STRAKE_GUARDED_BY(mutex_);
-  std::optional<Buffer> sample_ STRAKE_GUARDED_BY(mutex_);
+  std::vector<Excuses> excuses_ STRAKE_GUARDED_BY(mutex_);  // For each Hello.
+  std::optional<Sample> sample_ STRAKE_GUARDED_BY(mutex_);
   Time sampled_ STRAKE_GUARDED_BY(mutex_);
   std::deque<Expected> expected_ STRAKE_GUARDED_BY(mutex_);
   // Of the latest spell of clients that did not arrive.

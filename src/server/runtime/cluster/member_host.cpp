@@ -301,10 +301,10 @@ void MemberHost::share_key_holders() {
 void MemberHost::share_client_sent_on() {
   background_jobs_.post([this] {
     const Time began = LeaseClock::now();
-    const std::optional<Buffer> frame = strays_.take_sample(began);
-    auto accounts = frame ? store_.accounts() : std::nullopt;
-    if (!accounts || !has_account(frame->bytes(), *std::move(accounts))) return;
-    post([this, began, client = SentOn::with(frame->bytes())](Time now) {
+    const auto sample = strays_.take_sample(began);
+    auto accounts = sample ? store_.accounts() : std::nullopt;
+    if (!accounts || !has_account(sample->hello.bytes(), *std::move(accounts))) return;
+    post([this, began, client = sample->client](Time now) {
       if (now > began + reach_counts_for) return;
       for (const auto& [name, heard] : heard_) port_.send(name, client);
     });

@@ -33,11 +33,11 @@ def hide_the_primary_from_all_but_a_monitor(label, stay):
     return cluster, saved
 
 
-def test_a_monitor_that_polls_does_not_prevent_the_handover(trigger=True):
-    cluster, saved = hide_the_primary_from_all_but_a_monitor("" if trigger else "own", stay="0")
+def test_a_monitor_that_polls_does_not_prevent_the_handover():
+    cluster, saved = hide_the_primary_from_all_but_a_monitor("", stay="0")
     assert within(30, lambda: saved), f"no save, and problems {cluster.status()['problems']}"
 
 
-def test_a_connected_program_does_not_hide_the_problem(trigger=True):
-    cluster, _ = hide_the_primary_from_all_but_a_monitor("" if trigger else "own", stay="60")
+def test_a_connected_program_does_not_hide_the_problem():
+    cluster, _ = hide_the_primary_from_all_but_a_monitor("", stay="60")
     assert within(25, lambda: time.sleep(0.5) or cluster.status()["problems"]), "none is shown"
