@@ -16,5 +16,4 @@ ten minutes. It served old data to the cluster's clients, and their commits were
 
 **Before the first start.** `init` and `force` still grant that, so a folder that was moved earlier had the same hole. The folder now notes that its grant is
 outstanding. Where the grant is not found, `vouch` is refused until it has lapsed: after ten minutes of running, or twenty since `init` by the clocks.
-`Cluster.vouching.a_folder_that_was_moved*` shows it. A reboot between `init` and the first start now costs up to ten minutes. Removing the grant instead would have added a step to every set-up.
-That wait is a known issue (NE9). The fix stays, since a clone of the machine cannot be told from its reboot, and the old bug lost commits.
+`Cluster.vouching.a_folder_that_was_moved*` shows it. A reboot cost as long, until [NE9](NE9-forced-member-waited-ten-minutes.md) was fixed. Removing the grant instead would have added a step to every set-up.

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import HANG_TIME, Fault, Server, cli, succeed, within
+from harness import HANG_TIME, Fault, Server, attempt, cli, succeed, within
 
 
 def test_a_folder_that_was_moved_before_its_first_start_leaves_that_to_the_original():
@@ -15,12 +15,17 @@ def test_a_folder_that_was_moved_before_its_first_start_leaves_that_to_the_origi
     grants = Path("/dev/shm").glob("strake-first-start-*")
     [grant] = [one for one in grants if one.name.split("-")[-1].encode() in member]
     elsewhere = grant.rename(f"{grant}.elsewhere")  # The new machine has none.
+    original = first.folder.rename("original")
+    succeed(attempt("cp", "-a", original, first.folder))
+    succeed(cli("adopt", first.folder, "--current"))
     first.start()
     elsewhere.rename(grant)
     cluster.url = succeed(cli("url", first.folder))
     assert "never been served" in cluster.cli("cluster", "vouch").stderr
     assert cluster.refuses_to_serve()
     first.stop()
+    first.empty()
+    original.rename(first.folder)
     first.start()
     cluster.put("part", "confirmed")
 

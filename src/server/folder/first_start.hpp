@@ -5,7 +5,7 @@
 // old copy of it. `cluster init` and `cluster force` give that word ahead, for the next start.
 // It is kept in this machine's shared memory and never in the folder, so
 // no disk can bring it back. It lapses, since a start on another machine cannot use it up.
-// The folder notes that it is outstanding, so that no copy serves first.
+// The folder notes where it is outstanding, so that no copy serves first.
 namespace strake {
 
 // What the log must end with.

@@ -7,7 +7,7 @@ from machines import Cluster
 from harness import cli, succeed
 
 
-def test_its_grant_was_lost(trigger=True):
+def test_its_grant_was_lost():
     cluster = Cluster().form()
     cluster.put("part", "saved")
     for machine in cluster.machines:
@@ -15,7 +15,7 @@ def test_its_grant_was_lost(trigger=True):
     last = cluster.machines[1]
     succeed(cli("cluster", "force", last.folder))
     member = (last.folder / "member").read_bytes()
-    for grant in Path("/dev/shm").glob("strake-first-start-*") if trigger else ():
+    for grant in Path("/dev/shm").glob("strake-first-start-*"):
         if grant.name.split("-")[-1].encode() in member:
             grant.unlink()  # As a reboot does, or the end of a container.
     last.start()
