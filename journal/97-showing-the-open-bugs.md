@@ -25,7 +25,6 @@ All of this ran on 0.3.0, on four cores of a shared machine.
 | | What was tried |
 |---|---|
 | LB4 | Nothing further. An independent test had not seen it again in two million commits |
-| KD5 | The primary was killed after one to eight stalls of 0.2 to 0.6 s, of standbys or of any member. Another took over in all 41 tries |
 | KD1, KD2, KD3, KD8 | `keys` with 600 clients, offered five times what it carried, held 550 to 930 edits a second for 30 s, against 800 before. The collapses were seen at full size, which these cores cannot run. The other profiles, a cluster and a slow disk were not tried |
 | KB8 | Two shaken survivors gave a backup up in one run of nine, too seldom for a test. KD4's test shows the takeovers behind it |
 | KD15 | Only etcd 3.4 could be installed |

@@ -61,6 +61,8 @@ void Member::State::heartbeat(Time now) {
     note_work(now);
     watch.heartbeat(open->store, now);
     if (trusted) open->ask_for_what_is_damaged(now);
+    // Until then, nothing that the check found would be mended.
+    if (trusted && open->copy_check) open->copy_check->persist(now);
     if (now >= next_mark_) {
       next_mark_ = now + 1s;
       log().request_mark();

@@ -140,10 +140,10 @@ Status overview(const Parts& parts, const Report& self, const Leadership* leader
     status.members.back().lag_bytes = end - std::min(end, report.rank.length);
   }
   if (leader) status.heir = report_of(*leader).heir;
-  status.can_lose_one = all_heard.size() == full_cluster &&
+  status.waiting_for = obstacle(status, all_heard);
+  status.can_lose_one = status.waiting_for.empty() && all_heard.size() == full_cluster &&
                         std::ranges::all_of(all_heard, is_sound) &&
                         std::ranges::all_of(status.members, stays_in_sync);
-  status.waiting_for = obstacle(status, all_heard);
   return status;
 }
 

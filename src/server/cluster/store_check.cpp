@@ -15,13 +15,22 @@ void StoreCheck::carry_on() {
       std::bind_front(&StoreCheck::on_step, this));
 }
 
+void StoreCheck::persist(Time now) {
+  if (now >= retry_at_) {
+    retry_at_ = never;
+    verdict_.reset();
+    damage_.reset();
+  }
+  carry_on();
+}
+
 StoreCheck::Step StoreCheck::take_step(CopySource& source) {
   try {
     return source.check_some() ? Step{source.unmended()} : Step{};
   } catch (const DamagedLog& error) {
-    return {error.what(), error.point()};
+    return {error.what(), true, error.point()};
   } catch (const Error& error) {
-    return {error.what()};
+    return {error.what(), true};
   }
 }
 
@@ -33,6 +42,7 @@ void StoreCheck::on_step(Step step, Time now) {
     if (now < mended_by_) return log_repairer_.on_damage(*step.damage);
   }
   verdict_ = std::move(step.verdict);
+  if (step.failed) retry_at_ = now + parts_.settings.copy_retry;
   carry_on();
 }
 

@@ -10,6 +10,9 @@ class StoreCheck {
 
   // Begins it, or goes on after a pause for the log's repair.
   void carry_on();
+  // Likewise, and also a while after an error has ended it.
+  void persist(Time now);
+  [[nodiscard]] bool has_read_all() const { return verdict_ && retry_at_ == never; }
   [[nodiscard]] std::uint64_t request() const { return request_; }
   // Once it has ended: what is still wrong, or an empty text.
   [[nodiscard]] const std::optional<std::string>& verdict() const { return verdict_; }
@@ -17,6 +20,7 @@ class StoreCheck {
  private:
   struct Step {
     std::optional<std::string> verdict;
+    bool failed = false;
     std::optional<LogPoint> damage;
   };
 
@@ -32,6 +36,7 @@ class StoreCheck {
   std::optional<LogPoint>
       damage_;  // The last that it found in the log, and how long that may last.
   Time mended_by_;
+  Time retry_at_ = never;
   std::optional<std::string> verdict_;
 };
 

@@ -38,7 +38,6 @@ void StoreKeeper::heartbeat(Time now) {
   if (LogRepairer* repairer = log_repairer()) repairer->heartbeat(now);
   if (!open_) return;
   open_->mirror.heartbeat(now);
-  if (open_->copy_check) open_->copy_check->carry_on();
   std::erase_if(open_->senders, [now](const auto& entry) { return entry.second.over(now); });
   for (auto& [name, sender] : open_->senders) sender.heartbeat();
 
@@ -229,7 +228,7 @@ void StoreKeeper::describe(Report& report) const {
     report.rank = progress.rank();
     report.commit = progress.commit;
     report.durable = progress.durable.address;
-    report.checks_copy = open_->copy_check && !open_->copy_check->verdict();
+    report.checks_copy = open_->copy_check && !open_->copy_check->has_read_all();
     report.halted = replica.log().halted();
     report.needs_log_from = replica.recorded_durable();
     if (foreign()) report.trouble = Trouble::other_history;

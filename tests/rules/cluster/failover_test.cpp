@@ -132,5 +132,57 @@ TEST_F(SickLink, AStandbyThatFallsSilentEachSecondIsNotReadmittedEachSecond) {
   EXPECT_TRUE(soon([&] { return cluster.whole(); }, 40s));
 }
 
+// The parameter says how much later the primary dies.
+class SlowStandbys : public UnderLoad, public testing::WithParamInterface<int> {
+ protected:
+  void stall(const Node& standby) {
+    wires.set(standby.name, "a", Fate::hold);
+    pass(30ms);
+    wires.set(standby.name, "a", Fate::pass);
+    wires.release(standby.name, "a");
+    pass(1us);
+  }
+  void stall_until_slow(const Node& standby) {
+    for (int i = 0; i < 1000 && trouble(a, standby) != Trouble::slow; ++i) stall(standby);
+    ASSERT_EQ(trouble(a, standby), Trouble::slow);
+  }
+  void expect_takeover() {
+    a.stop(Crash::power_loss);
+    ASSERT_TRUE(commits_go_on(3s));
+    EXPECT_EQ(in_sync(), (Names{"b", "c"}));
+    EXPECT_EQ(founding(), 1U);
+  }
+};
+
+TEST_P(SlowStandbys, OneThatIsBeingDroppedStopsNoTakeover) {
+  stall_until_slow(c);
+  pass(GetParam() * GetParam() * 1ms);
+  expect_takeover();
+}
+
+TEST_P(SlowStandbys, TwoThatAreDroppedInTurnStopNoTakeover) {
+  for (int turn = 0; turn <= GetParam(); ++turn) stall_until_slow(turn % 2 == 0 ? b : c);
+  pass(100ms);
+  ASSERT_EQ(in_sync().size(), 2U);
+  expect_takeover();
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, SlowStandbys, testing::Values(0, 1, 2, 4));
+
+class HandingOver : public ClusterStage {};
+
+TEST_F(HandingOver, LetsNoMachineBeLostUntilSomebodyServes) {
+  silence(a);
+  ASSERT_TRUE(soon([&] { return term() == 2; }));
+  heal();
+  for (int step = 0; step < 200; ++step, pass(10ms)) {
+    for (Node& node : members()) {
+      const cluster::Status status = node.status();
+      ASSERT_TRUE(!status.can_lose_one || status.waiting_for.empty()) << status.waiting_for;
+    }
+  }
+  EXPECT_TRUE(soon([&] { return serves(c) && c.status().can_lose_one; }));
+}
+
 }  // namespace
 }  // namespace strake::sim

@@ -27,15 +27,20 @@ class WholeCopy : public ClusterStage {
     for (Node* node : {&a, &b}) ASSERT_EQ(node->vouch(), std::nullopt);
     ASSERT_TRUE(soon([&] { return anyone_serves(); }));
   }
-  // As if `b` could not read that stretch just then.
-  void spoil_on_the_way() {
-    intercept<cluster::Copy>(b, c, [&](cluster::Copy copy) {
-      if (!copy.piece || copy.piece->file != "pages/images" ||
-          !std::ranges::search(copy.piece->bytes.bytes(), bytes_of(keel)))
-        return Fate::pass;
+  // As if the sender could not read those stretches just then.
+  void zero_on_the_way(const Node& from, const std::function<bool(const StorePiece&)>& picks) {
+    intercept<cluster::Copy>(from, c, [this, name = from.name, picks](cluster::Copy copy) {
+      if (!copy.piece || !picks(*copy.piece)) return Fate::pass;
       copy.piece->bytes = Buffer::copy(std::vector<std::byte>(copy.piece->bytes.size()));
-      c.process().post([copy](auto& member, Time now) { member.on_message("b", copy, now); });
+      c.process().post(
+          [name, copy](auto& member, Time now) { member.on_message(name, copy, now); });
       return Fate::lose;
+    });
+  }
+  void spoil_on_the_way() {
+    zero_on_the_way(b, [](const StorePiece& piece) {
+      return piece.file == "pages/images" &&
+             std::ranges::search(piece.bytes.bytes(), bytes_of(keel));
     });
   }
   void expect_whole_copy() {
@@ -105,6 +110,43 @@ TEST_F(WholeCopy, NA2LetsNoMachineBeLostUntilItsReceiverHasReadIt) {
   while (!a.status().can_lose_one && notes(c, "pages mended") == 0) pass(10ms);
   EXPECT_GT(notes(c, "pages mended"), 0);
   heal();
+}
+
+TEST_F(WholeCopy, IsCheckedAgainAfterAnOutageOfItsReceiversDisk) {
+  spoil_on_the_way();
+  c.before_disk = [this](const SimDisk::Operation& operation) {
+    return copies(c) > 0 && operation.kind == SimDisk::Operation::Kind::read &&
+           operation.name == "pages/images";
+  };
+  c.start();
+  ASSERT_TRUE(soon([&] { return copies(c) == 1 && c.role() == cluster::Role::standby; }, 30s));
+  pass(500ms);
+  EXPECT_FALSE(a.status().can_lose_one);
+  heal();
+  ASSERT_TRUE(soon([&] { return a.status().can_lose_one; }, 30s));
+  EXPECT_NO_THROW(Store::verify(*c.image().disk, [](auto...) {}));
+}
+
+TEST_F(WholeCopy, HasItsReceiptsMendedHoweverLateItsReceiverCatchesUp) {
+  cluster.options.store.receipts_per_file = 50;
+  for (Node* node : {&a, &b}) restart(*node);
+  pass(3s);
+  for (Node* node : {&a, &b}) ASSERT_EQ(node->vouch(), std::nullopt);
+  for (int i = 0; i < 100; ++i) write(q, std::string(1500, 'q'));
+  pass(10s);
+  int zeroed = 0;
+  for (const Node* from : {&a, &b}) {
+    zero_on_the_way(*from, [&](const StorePiece& piece) {
+      return piece.file.starts_with("state/receipts") && ++zeroed > 0;
+    });
+    intercept<cluster::Append>(
+        *from, c, [&](const auto& /*append*/) { return zeroed > 0 ? Fate::lose : Fate::pass; });
+  }
+  c.start();
+  pass(20s);
+  heal();
+  ASSERT_GT(zeroed, 0);
+  expect_whole_copy();
 }
 
 TEST_F(WholeCopy, KD13EndsThoughItsSendersRestartAndItsLinksLosePieces) {
