@@ -29,6 +29,27 @@ def test_a_revoked_holder_is_a_problem_that_outlasts_restarts_and_the_giver():
     cluster.await_status(names_only_the_leaver)
 
 
+def test_that_problem_outlasts_the_cluster_until_the_keys_are_replaced():
+    cluster = Cluster()
+    first = cluster.begin()
+    cluster.url = succeed(cli("user", "add", first.folder, "leaver", "--role", "administrator"))
+    cluster.grow(first).put("part", "secret")
+    succeed(cli("user", "revoke", first.folder, "leaver"))
+    for machine in cluster.machines:
+        assert within(HANG_TIME, (machine.folder / "key-holders").exists)
+    survivor = cluster.dissolve()
+    survivor.flags = ["--listen", survivor.address]
+    survivor.start()
+    assert within(HANG_TIME, lambda: "strake rekey" in cluster.cli("status").stdout)
+
+    survivor.stop()
+    succeed(cli("rekey", survivor.folder))
+    survivor.start()
+    assert cluster.cli("get", "part", timeout=2).returncode != 0
+    cluster.url = succeed(cli("url", survivor.folder))
+    assert not within(2, lambda: "strake rekey" in succeed(cluster.cli("status")))
+
+
 def test_an_administrator_who_never_had_them_gets_them_once_somebody_serves():
     cluster = Cluster().form()
     lost, *survivors = cluster.roles()

@@ -22,6 +22,7 @@ struct StoredHolders {
 KeyHolders::KeyHolders(Directory folder, const Keys& keys)
     : folder_(std::move(folder)), keys_id_(net::derive_secret(keys.accounts, "key holders")) {
   try {
+    if (!folder_.contains(holders_file)) return;
     auto stored = decode<StoredHolders>(bytes_of(read_needed_file(folder_, holders_file)));
     if (stored.keys_id == keys_id_) all_ = std::move(stored.all);
     saved_ = all_.size();
@@ -57,7 +58,8 @@ std::vector<std::string> revoked_among(const std::vector<KeyHolder>& holders,
     if (now != nullptr && now->salt == holder.salt && now->role == Role::administrator) continue;
     found.push_back(fmt::format(
         "the revoked account {:?} fetched the cluster's keys, which still give full access; run "
-        "`strake cluster dissolve` and `strake rekey`, and set the cluster up again",
+        "`strake cluster dissolve` if you have not, then `strake rekey`, and set the cluster up "
+        "again",
         holder.account));
   }
   return found;
