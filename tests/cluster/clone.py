@@ -1,4 +1,4 @@
-"""A clone of a standby's machine, at another IP address, does not disturb the original."""
+"""A clone of a member's machine, at another IP address, does not disturb the original."""
 
 import os
 import subprocess
@@ -9,7 +9,7 @@ from machines import PORT, Cluster, Machine
 from harness import BIN, attempt, prepare_machine, skip_without, succeed
 
 
-def test_whose_own_name_is_a_loopback_address():
+def start_a_clone():
     cluster = Cluster(wired=True)
     original, clone = cluster.machines[2], Machine(4, "192.0.2.4")
     hosts = "".join(f"{machine.host} {machine.name}\n" for machine in cluster.machines)
@@ -27,6 +27,17 @@ def test_whose_own_name_is_a_loopback_address():
     boot = 'mount --bind cloned-hosts /etc/hosts; mount -t tmpfs run run; exec "$@"'
     launcher = *clone.launcher, "unshare", "--mount", "sh", "-ec", boot, "boot"
     subprocess.Popen([*launcher, BIN / "strake", "serve", clone.folder, "--memory", "256MiB"])
+    return cluster, original, logged
+
+
+def test_of_the_primary_is_reported():
+    cluster, original, _ = start_a_clone()
+    cluster.switch_over("--to", original.name)
+    cluster.await_problem(f"a second machine runs a copy of the folder of {original.name}")
+
+
+def test_whose_own_name_is_a_loopback_address():
+    cluster, original, logged = start_a_clone()
     cluster.await_problem(f"a second machine runs a copy of the folder of {original.name}")
     assert "it has ended" not in original.log()[logged:]
     cluster.await_status(lambda status: status.get("can_lose_one"))

@@ -332,8 +332,8 @@ cluster::Status MemberHost::status_at(Time now) {
     return from == self_.name ? links_.working() : heard_[from].reach.working;
   });
   for (const cluster::Name& name : port_.cloned()) {
-    status.other_problems.push_back("a second machine runs a copy of the folder of " + name +
-                                    ", and is ignored; stop it");
+    status.other_problems.push_back(
+        fmt::format("{}{}, and is ignored; stop it", clone_problem, name));
   }
   if (strays_.found(now)) {
     status.can_lose_one = false;

@@ -112,6 +112,10 @@ std::vector<std::string> problems_in(const std::vector<Overview>& overviews) {
   for (const Overview& overview : overviews) {
     for (const std::string& problem : overview.own_problems)
       problems.push_back(overview.name + ": " + problem);
+    for (const std::string& problem : overview.status.other_problems) {
+      if (problem.starts_with(clone_problem) && std::ranges::count(problems, problem) == 0)
+        problems.push_back(problem);
+    }
     if (const std::string& problem = overview.status.voter.problem; !problem.empty()) {
       problems.push_back(overview.name + "'s etcd: " + problem);
     }

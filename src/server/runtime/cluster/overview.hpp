@@ -5,6 +5,9 @@
 
 namespace strake::server {
 
+// Begins a problem that any member but the cloned one may find.
+inline constexpr std::string_view clone_problem = "a second machine runs a copy of the folder of ";
+
 // The member that clients can use just now, if there is one.
 [[nodiscard]] std::optional<cluster::Address> serving_primary(const cluster::Status& status);
 // Whether a primary serves on without a quorum in etcd, and a new founding would need `vouch`.
