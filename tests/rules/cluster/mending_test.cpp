@@ -391,13 +391,15 @@ TEST_F(Copies, NoneIsNeededThoughTheOthersRestartWhileAStandbyIsAway) {
 }
 
 TEST_F(Copies, NA11EndOnceAPrimaryThatCannotReadItsLogHandsOver) {
-  a.before_disk = [](const SimDisk::Operation& operation) {
+  a.before_disk = [this](const SimDisk::Operation& operation) {
+    if (!serves(a)) a.sound = false;  // It cannot open its store again.
     return operation.kind == SimDisk::Operation::Kind::read && operation.name.starts_with("log/");
   };
   drop(c);
   c.start();
   EXPECT_TRUE(soon([&] { return cluster::contains(in_sync(), "c"); }, 30s));
-  heal();
+  stop_load();
+  expect_recovery();
 }
 
 TEST_F(Copies, OneGoesOnThroughAFailover) {
