@@ -18,4 +18,4 @@ ME9's expected failure had a wrong pattern, and removed no pair file. With that 
 **What it cannot see.** Damage that zeroes 128 KiB at a slab's end is the same bytes as age, and is refused at that one start. A page file that is put back alone,
 beside its current pair file, shows only as damage. So does a volume from a spell in which no rename had room.
 
-**Caused by NC1's fix, and open (NE4).** A whole copy is refused if an earlier pass left a pair file in `pages` alone. A pass that stopped before `state` leaves the same names, and would lose commits, so the fix stays.
+NC1's fix caused [NE4](NE4-a-copy-in-two-passes-was-refused.md).

@@ -16,8 +16,7 @@ Those caused ND1, ND2, ND6, ND8 and ND9. None of the five was released.
 
 **Cost.** After a restart, a check-in on a full disk counts as a loss to the connection that took the check-out.
 
-**Open.** Both fixes stay, since the bugs that they ended were worse.
+**Open.** The fix stays, since the bug that it ended was worse.
 
 - ND8: after one task has merged, another's save is refused until it reads. Its calls are the same as MG6's, where that save is an old draft, so no rule can pass one and stop the other.
   Releasing the lost claim before assigning to it avoids the refusal.
-- ND6: an id that was never issued shares the verdict of the real one with its count. Telling them apart for good needs every commit's random bits stored, or a key for each session and so a new protocol.

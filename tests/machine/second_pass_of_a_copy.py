@@ -6,12 +6,11 @@ from harness import Server, attempt, cli, succeed
 from operating import put, stop_with_pages_stored
 
 
-def test_whose_first_pass_met_a_checkpoint(trigger=True):
+def test_whose_first_pass_met_a_checkpoint():
     server = Server(folder=Path("db"))
     put(server, "confirmed")
     Path("copy").mkdir(mode=0o700)
-    if trigger:
-        succeed(attempt("cp", "-aL", "db/log", "db/pages", "copy"))
+    succeed(attempt("cp", "-aL", "db/log", "db/pages", "copy"))
     stop_with_pages_stored(server)
     succeed(attempt("cp", "-aL", "db/.", "copy"))
     adopted = cli("adopt", "copy", "--current")
