@@ -49,8 +49,16 @@ std::optional<Directory> find_database(const fs::path& path) {
   }
 }
 
+void require_no_cluster(const fs::path& path) {
+  if (!fs::is_directory(path) || !holds_cluster(Directory(path))) return;
+  throw WrongFolder(fmt::format(
+      "{0} holds a cluster; run `strake cluster start {0}`, or name one server's folder within it",
+      path.string()));
+}
+
 Directory open_database(const fs::path& path) {
   if (auto found = find_database(path)) return *std::move(found);
+  require_no_cluster(path);
   throw WrongFolder(
       fmt::format("there is no database in {0}, which has no {1}; check the path and that its "
                   "disk is mounted, or make a new database with `strake init {0}`",
@@ -92,6 +100,7 @@ void make_folder(const fs::path& path) {
 
 void Folder::create(const fs::path& path) {
   require_no_database(path);
+  require_no_cluster(path);
   make_folder(path);
   const Directory folder(path);
   if (holds_backup(folder) || holds_archive(folder)) {

@@ -16,4 +16,11 @@ bool holds_archive(const Directory& folder) {
   return !archived_histories(folder).empty() || !archived_files(folder).empty();
 }
 
+bool holds_cluster(const Directory& folder) {
+  const auto is_server = [](const std::string& name) {
+    return name.starts_with("server-") && name.find('.') == std::string::npos;
+  };
+  return folder.contains(port_file) && std::ranges::any_of(folder.list(), is_server);
+}
+
 }  // namespace strake

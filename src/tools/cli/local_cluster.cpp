@@ -12,6 +12,7 @@
 #include "cli/streams.hpp"
 #include "etcd/home.hpp"
 #include "folder/errors.hpp"
+#include "folder/kinds.hpp"
 #include "runtime/cluster/overview.hpp"
 
 namespace strake::cli {
@@ -21,7 +22,6 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr const char* settings_file = "strake.toml";
-constexpr const char* port_file = "port";
 constexpr unsigned ports_of_a_server = ports_of_a_member + 1;  // The last is for its metrics.
 constexpr auto start_patience = 30s;  // Unless a server is recovering or copying.
 // Longer than a standby is ever kept out of sync for having been unsteady.
@@ -123,11 +123,16 @@ class Starter {
     }
     const Server& first = servers_.front();
     if (holds_database(top_)) {
+      require_no_other_database(top_);
       move_database(top_, first.folder);
       Folder(first.folder).adopt(/*new_history=*/false);
     }
     if (std::ranges::any_of(servers_, &Server::is_member)) return;
-    require_servable(Folder(first.folder));
+    const auto kept = std::ranges::find_if(servers_, holds_database, &Server::folder);
+    const fs::path& database = (kept == servers_.end() ? first : *kept).folder;
+    require_no_other_database(database);
+    require_servable(Folder(database));
+    if (database != first.folder) make_first(database);
     init_cluster(first.folder, first.address(port_));
   }
 
@@ -158,6 +163,28 @@ class Starter {
   static bool is_busy(const cluster::MemberStatus& member) {
     return member.role == cluster::Role::recovering || member.role == cluster::Role::copying ||
            member.checks_copy;
+  }
+
+  void require_no_other_database(const fs::path& database) const {
+    for (const Server& server : servers_) {
+      if (server.folder == database || !holds_database(server.folder)) continue;
+      throw WrongFolder(
+          fmt::format("both {} and {} hold a database; move away the files of the one that is not "
+                      "this cluster's",
+                      database.string(), server.folder.string()));
+    }
+  }
+
+  // Any server may outlast `cluster dissolve`, but a new cluster's first member has the first name.
+  void make_first(const fs::path& database) const {
+    const fs::path& first = servers_.front().folder;
+    std::error_code error;
+    fs::rename(database, first, error);
+    if (error) {
+      throw WrongFolder(fmt::format("the database is in {}; move it to {}, which failed: {}",
+                                    database.string(), first.string(), error.message()));
+    }
+    Directory(top_).force();
   }
 
   [[nodiscard]] server::Contact contact(Duration timeout = 2s) const {
