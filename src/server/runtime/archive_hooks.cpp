@@ -16,13 +16,33 @@ bool may_have_archive(const Folder& folder) {
   return has_archive(folder.directory()) || folder.is_unmigrated();
 }
 
+// Whoever next uses the archive reports a failure.
+void try_to_mark(std::function<void()> write) {
+  const net::Errand<> marking("strake-mark", std::move(write));
+  std::ignore = marking.ends_within(std::chrono::seconds(2));
+}
+
+// The folder is about to forget that archive, so this cannot wait for the next commit.
+void mark_as_left(const std::filesystem::path& earlier, const std::filesystem::path& next) {
+  std::error_code absent;
+  if (equivalent(earlier, next, absent)) return;
+  const Directory folder(earlier);
+  const auto end = SlotFile::read<ArchiveEnd>(folder, end_name_in(folder));
+  if (end) ArchiveMark{.commit = end->through.number + 1}.write(folder);
+}
+
 }  // namespace
 
 void note_archive(const Folder& folder, const std::filesystem::path& archive,
                   std::uint64_t history) {
+  const std::string name = history_folder_name(history);
+  const auto next = std::filesystem::absolute(archive) / name;
+  if (const ArchiveLink link = read_link(folder.directory());
+      link.reached && link.archive / name != next) {
+    try_to_mark(std::bind_front(mark_as_left, link.archive / name, next));
+  }
   try {
-    expect_archive(folder.directory(),
-                   std::filesystem::absolute(archive) / history_folder_name(history));
+    expect_archive(folder.directory(), next);
   } catch (const DiskError& error) {
     spdlog::warn("commands that change accounts are not told of the archive: {}", error.what());
   }
@@ -53,12 +73,10 @@ void mark_what_archive_lacks(ArchiveGate& gate, const std::optional<std::filesys
 
 void announce_change(const Folder& folder, std::uint64_t history, std::uint64_t revision) {
   if (!has_archive(folder.directory())) return;
-  // If it fails, so does catch_up_archive(), which says why.
-  const net::Errand<> marking("strake-mark", [database = folder.directory(), history, revision] {
+  try_to_mark([database = folder.directory(), history, revision] {
     ArchiveMark{.revision = revision}.write(
         Directory(linked_archive(database) / history_folder_name(history)));
   });
-  std::ignore = marking.ends_within(std::chrono::seconds(2));
 }
 
 StoreOptions with_log_kept_for_archive(const Folder& folder, StoreOptions options) {

@@ -136,9 +136,9 @@ std::optional<std::string> ArchiveReader::shortfall(CommitNumber reached) const 
   }
   if (mark_.commit > reached) {
     return fmt::format(
-        "The archive was behind when it was last written, so it lacks commits {} to {}, and "
-        "perhaps more",
-        reached + 1, mark_.commit);
+        "The archive was behind when it was last written, or the database has left it. It may lack "
+        "confirmed commits after {}",
+        reached);
   }
   if (!end_is_doubtful_) return std::nullopt;
   return fmt::format(
