@@ -28,15 +28,15 @@ where they took 14 to 27. One that is held for its whole timeout gets `Unavailab
 a second. A restart with less memory folds before it serves: 2 to 3 s for 390 MB. A leading part is parsed once more.
 Without thread caches the 300 clients were no slower, on a busy machine; peak throughput was not measured.
 
+**A crowd of large commits.** Each had sent 2 MiB before it could be held, so 200 of 4 MiB took 128 MiB to 441. A commit of over 1 MiB now begins
+with an empty part, and waits for its reply. That costs it a round trip. `Machine.memory.hundreds_of_large_commits` failed without it.
+
 **Open** (`Known.U4_memory_exceeded`).
 
 - An idle server takes 33 MiB, of which 15 are its code and libraries. So 16 MiB cannot hold, and 300 clients
   took 64 MiB to 113.
 - A commit is held whole, when it is made and when it is recovered. One of more than about half the bound
   exceeds it. That would need commits that wait on disk.
-- Each commit that waits for its turn has sent about 2 MiB: 200 of 4 MiB took 128 MiB to 464. Nothing tells the server that a
-  commit is large before its first MiB has come, so a smaller window would only halve that. It would take leave to send, which
-  older clients do not ask for, or parts that wait on disk.
 - A restart with less memory and no room for pages holds all unfolded redo: 278 MiB under 128. The bound could hold only if
   the start were refused, and then nothing could be erased, or if current pages were built from the log on disk.
 - From reading, and with no test: commits that arrive at under 8 MB a second do not keep their turn, so together they may still

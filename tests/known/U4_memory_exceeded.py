@@ -43,12 +43,6 @@ def save_at_once(connections, size):
         save.join()
 
 
-def test_hundreds_of_large_commits():
-    server = Server(memory="128MiB")
-    save_at_once([server.connect(timeout=100) for _ in range(200)], 4 * MIB)
-    assert server.peak_memory() < 160, f"{server.peak_memory():.0f} MiB under a bound of 128"
-
-
 def test_restart_on_a_full_disk():
     disk = small_disk("2500M")
     server = Server(folder=disk / "db", memory="4GiB")

@@ -20,6 +20,7 @@ from harness import (
     within,
     write,
 )
+from U4_memory_exceeded import save_at_once
 
 LARGE_COMMIT = """
 db = strake.connect(url, timeout=100)
@@ -41,6 +42,12 @@ def test_large_commits():
     # A commit that pauses for a second loses its turn to arrive.
     skip_without(watch.longest_stall < 0.9, "a machine that does not stall for a second")
     expect_within(server, 160)
+
+
+def test_hundreds_of_large_commits():
+    server = Server(memory="128MiB")
+    save_at_once([server.connect(timeout=100) for _ in range(200)], 4 * MIB)
+    assert server.peak_memory() < 160, f"{server.peak_memory():.0f} MiB under a bound of 128"
 
 
 def archive_one_save(mebibytes):

@@ -36,6 +36,11 @@ bool changes_nothing(const protocol::Commit& commit) {
 }  // namespace
 
 void Work::send_parts(Lock& lock, std::span<const Redo> parts) {
+  // A crowd of large commits then waits for its turns here, and not in the server's memory.
+  if (parts.size() >= parts_in_flight) {
+    const auto leave = participant_.ask(protocol::CommitPart{participant_.footprint().key, {}});
+    std::ignore = expect<protocol::Done>(participant_.await(lock, *leave));
+  }
   std::deque<std::shared_ptr<Call>> calls;
   for (auto next = parts.begin(); next != parts.end() || !calls.empty();) {
     if (next != parts.end() && calls.size() < parts_in_flight) {

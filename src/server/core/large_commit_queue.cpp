@@ -24,11 +24,10 @@ void LargeCommitQueue::answer(Transaction& transaction, MessageNumber request, s
     leader_due_ = std::min(leader_due_ + time_per_byte * static_cast<std::int64_t>(bytes),
                            now + longest_pause);
   }
-  const bool small = transaction.redo_bytes <=
-                     std::min(limits::small_commit, settings_.large_commit_room / small_share);
-  if (small || transaction.had_turn || transactions_.redo_bytes() <= settings_.large_commit_room) {
-    return sessions_.reply({transaction.session, request}, protocol::Done{});
-  }
+  const bool small =
+      bytes > 0 && transaction.redo_bytes <=
+                       std::min(limits::small_commit, settings_.large_commit_room / small_share);
+  if (small || transaction.had_turn || !is_crowded()) return let_send(transaction, request);
   probe<"upload held">();
   if (transaction.held_parts.empty()) {
     // A rerun may have lost its locks while it waited, and from the back it would do so again.
@@ -47,8 +46,17 @@ void LargeCommitQueue::release(Transaction& transaction, Time now) {
   transaction.next_part_due = std::max(transaction.next_part_due, now + settings_.part_pace);
   if (!transaction.held_parts.empty()) transaction.timeline.enter(Timeline::Stage::none, now);
   for (const MessageNumber request : std::exchange(transaction.held_parts, {})) {
-    sessions_.reply({transaction.session, request}, protocol::Done{});
+    let_send(transaction, request);
   }
+}
+
+void LargeCommitQueue::let_send(Transaction& transaction, MessageNumber request) {
+  if (transaction.redo_bytes == 0) transactions_.set_invited(transaction, limits::small_commit);
+  sessions_.reply({transaction.session, request}, protocol::Done{});
+}
+
+bool LargeCommitQueue::is_crowded() const {
+  return transactions_.redo_bytes() + transactions_.invited_bytes() > settings_.large_commit_room;
 }
 
 bool LargeCommitQueue::turn_is_over(Time now) const {
@@ -61,7 +69,7 @@ bool LargeCommitQueue::turn_is_over(Time now) const {
 void LargeCommitQueue::on_timer(Time now) {
   if (now < next_timer()) return;
   next_look_ = now + look_interval;
-  const bool crowded = transactions_.redo_bytes() > settings_.large_commit_room;
+  const bool crowded = is_crowded();
   if (crowded && !turn_is_over(now)) return;
   const bool overtaken = crowded && leader_ && transactions_.find(*leader_) != nullptr;
   const std::size_t fitting =
@@ -70,6 +78,7 @@ void LargeCommitQueue::on_timer(Time now) {
   for (std::size_t turns = 0; !held_.empty() && turns < per_turn_; held_.pop_front()) {
     Transaction* next = transactions_.find(held_.front());
     if (next == nullptr || next->held_parts.empty()) continue;
+    if (!crowded && is_crowded()) return;
     check(!next->had_turn, "a commit that has had its turn is never held again");
     release(*next, now);
     if (!crowded) continue;

@@ -8,7 +8,7 @@ namespace strake::core {
 // Limits the memory of large commits that are still arriving. Once they fill their allowance, they
 // take turns to send. A turn goes to one commit, or to as many of the largest size as the allowance
 // holds. The others are paused by withholding the replies to their parts, since a client sends only
-// a few parts ahead.
+// a few parts ahead, and a large commit begins with an empty one alone.
 //
 // 1. A commit that has had its turn is never held again.
 // 2. The next turn comes when that commit has ended, and the cleaner has made room for another.
@@ -29,6 +29,8 @@ class LargeCommitQueue {
   [[nodiscard]] Time next_timer() const { return held_.empty() ? never : next_look_; }
 
  private:
+  [[nodiscard]] bool is_crowded() const;
+  void let_send(Transaction& transaction, MessageNumber request);
   [[nodiscard]] bool turn_is_over(Time now) const;
 
   const Settings& settings_;

@@ -106,6 +106,7 @@ struct Transaction : Locker {
   std::size_t settled = 0;          // and of those so many have no answer to come.
   std::optional<PageId> unsettled;  // The last whose callbacks it had to await.
   std::size_t redo_bytes = 0;
+  std::size_t invited_bytes = 0;          // What it may yet send before it can be held.
   Time next_part_due;                     // After this, its commit has stalled.
   std::vector<MessageNumber> held_parts;  // Unanswered until its turn.
   bool had_turn = false;

@@ -381,6 +381,7 @@ void Transactions::end(Transaction& transaction) {
   load_control_.release(transaction);
   const bool cleared = clear_away(transaction);
   redo_bytes_ -= transaction.redo_bytes;
+  set_invited(transaction, 0);
   if (Session* session = sessions_.find(transaction.session)) {
     session->locked_ranges -= transaction.counted.runs;
     session->lock_weight -= transaction.counted.weight;
@@ -407,6 +408,8 @@ void Transactions::add_part(Transaction& transaction, Redo part) {
   transaction.wrote = true;
   transaction.redo_bytes += part.size();
   redo_bytes_ += part.size();
+  set_invited(transaction,
+              transaction.invited_bytes - std::min(transaction.invited_bytes, part.size()));
   transaction.parts.push_back(std::move(part));
 }
 

@@ -83,6 +83,10 @@ class Transactions {
   [[nodiscard]] const LockTable& locks() const { return locks_; }
   void add_part(Transaction& transaction, Redo part);
   [[nodiscard]] std::size_t redo_bytes() const { return redo_bytes_; }
+  [[nodiscard]] std::size_t invited_bytes() const { return invited_bytes_; }
+  void set_invited(Transaction& transaction, std::size_t bytes) {
+    invited_bytes_ += bytes - std::exchange(transaction.invited_bytes, bytes);
+  }
   [[nodiscard]] std::uint64_t deadlocks() const { return deadlocks_; }
   [[nodiscard]] std::uint64_t overrulings() const { return overrulings_; }
 
@@ -179,6 +183,7 @@ class Transactions {
   Time next_review_ = never;
   std::array<Lesson, 251> lessons_{};  // Granules share these, and the latest wins.
   std::size_t redo_bytes_ = 0;
+  std::size_t invited_bytes_ = 0;
   std::uint64_t deadlocks_ = 0;
   std::uint64_t overrulings_ = 0;
 };
