@@ -56,6 +56,8 @@ The profiles had 400,000 objects, and ran for 8 to 20 s. Rates are edits a secon
 | KD8 | `yard` and `tangle` with forces of 100 ms, offered two or three times what they carried, and then 12,000 | From 540 to 600, and from 210 to 210. The first collapse took six minutes, and [may have been the machine's](56-slack-for-the-cleaner.md) |
 | LB4 | Nothing further, as it has no known trigger | |
 
+What is left of KB17 and KD16 has no test either. A try at rot in receipts, which are filed only after 65,536 commits, had not ended after nine minutes on those cores.
+
 ## Three tests that could pass by luck
 
 | | Why | Now |

@@ -34,7 +34,7 @@ Bounds leave out the time for which the test's own process stands still. Each fo
 | TR4 at a new address | It takes a prompt refusal, and success after `vouch` | The old form fails, so it is a known issue |
 | `IsRepairedFromTheStore*` | A member withholds one page, not all | The old test was wrong. It fails, as it needs a copy to finish with a damaged page, which is KA13. The assertions are the same |
 | NA1, MF16, `Takeover.MF2*` | No `dissolve`; no later commit; no injected failure | The old forms are in `Cluster.hidden_files` and `Machine.full_archive_takeover` |
-| NA5, LD3, MH1, MH2, ME10, ME11, MF4 | Bounds of 3 to 33 s became 60 | The bounds are back |
+| NA5, LD3, MH1, MH2, ME10, ME11, MF4 | Bounds of 3 to 33 s became 60 | The bounds are back. NA5's at first also covered a save and a read, and ran out once, over a takeover, with 14 tests on four cores. It now covers the warning alone, as the old one did |
 | NA6 | 15 s became 60 | The warning takes 12 s by design. So `Cluster.settling` needs one try within 15 s, and may repeat it |
 | ME6 | Nothing | The old bound was 60 s too |
 | BR3 | A timeout of 10 s became 60 | As strict. It has real processes, and its sector stays stuck for good |

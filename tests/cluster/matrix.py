@@ -101,7 +101,8 @@ def test_a_link_loses_large_packets():
     for sender, receiver in links(cluster):
         receiver.drop(f"ip saddr {sender.host} meta length > 1400")
         with in_time(15):
-            await_warning(cluster, f"{receiver.name} cannot reach {sender.name}")
+            cluster.await_status(lambda status: status.get("can_lose_one") is False)
+        await_warning(cluster, f"{receiver.name} cannot reach {sender.name}")
         cluster.heal()
         cluster.await_whole()
 
