@@ -11,3 +11,6 @@
 **Test.** `BusyEnd.AnInsertWithAnOldBranchLocksNoBranch`, which failed without the fix for rising keys.
 
 **Cost.** None. KE4's other routes stay open.
+
+**Tried for a split under a cached read.** `unlocked_reads` let an update read no unretained leaf without its header's lock. `Known.KE4*` passed. But an edit of the profile `keys`
+then took 11.5 round trips, where `Counts.OfKeys` allows 4. That costs each such update more than the rare rerun does, so it was not kept.

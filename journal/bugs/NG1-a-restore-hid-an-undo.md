@@ -11,3 +11,6 @@
 **Test.** `Machine.claim_across_a_restore.*`, which fails with KE9's fix.
 
 **Cost.** KE9 is open again.
+
+**Not built.** Dropping the contents' digest at the restore, if other bytes had been seen, would close this hole. But objects that were read in ranges, or last
+written by the claim's own save, would still count as changed, which is what the guide says of them all.

@@ -39,3 +39,6 @@ and reruns. That is a new way to upload, and was not built. Nothing is lost in a
 An update of 67,000 uploads of 3 KB locks the database. Beside a client that wrote an unrelated object ten times a second, it
 lost all five of its runs and threw `Conflict`. Alone, it was saved at the first. The known test does not show this, which
 takes minutes.
+
+Sending small ones ahead was tried once more. `Known.R3*.small_uploads` passed, and `larger_uploads` still failed, since no batch can pass its publisher's lock
+on the database. It was not kept: it would bring that case to uploads of 2 KB too.
