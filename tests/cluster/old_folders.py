@@ -177,6 +177,16 @@ def test_a_folder_that_lost_its_member_file_is_no_single_server():
     assert "cluster replace" in refusal.stderr
 
 
+def test_a_folder_with_a_damaged_member_file_is_not_forced_while_the_others_serve():
+    cluster = Cluster().form()
+    first = cluster.machines[0]
+    first.stop()
+    cluster.put("part", "saved")
+    member = first.folder / "member"
+    member.write_bytes(bytes(member.stat().st_size))
+    assert "needs no forcing" in cli("cluster", "force", first.folder, "--anyway").stderr
+
+
 def test_the_last_folder_is_forced_though_it_lost_its_member_file():
     cluster = Cluster()
     last = cluster.begin()

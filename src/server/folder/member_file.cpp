@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 #include <boost/asio/ip/address.hpp>
+#include <strake/text.hpp>
 
 #include "files/slot_file.hpp"
 #include "folder/errors.hpp"
@@ -14,7 +15,7 @@ namespace strake {
 namespace {
 
 constexpr const char* retired_file = "retired";  // Empty.
-// Empty too. Without it, a folder that lost its MemberFile would pass for a single server's.
+// Without it, a folder that lost its MemberFile would pass for a single server's.
 constexpr const char* clustered_file = "clustered";
 constexpr std::string_view member_prefix = "server-";
 
@@ -23,6 +24,15 @@ constexpr std::string_view member_prefix = "server-";
       "{} is {}; if other members have the database, empty the folder and run `strake cluster "
       "replace`. If they are gone for good, run `strake cluster force --anyway` on it",
       (folder.path() / MemberFile::name).string(), how));
+}
+
+void keep_directions(const Directory& folder, const MemberFile& file) {
+  const MemberFile directions{.cluster_id = file.cluster_id,
+                              .membership = {.members = file.membership.members}};
+  const auto kept = MemberFile::directions_in(folder);
+  if (kept && kept->cluster_id == file.cluster_id && kept->membership == directions.membership)
+    return;
+  replace_file(folder, clustered_file, text_of(encode(directions).bytes()));
 }
 
 }  // namespace
@@ -107,7 +117,17 @@ void MemberFile::write(const Directory& folder) const {
     file.write(value);
     file.force();
   }
-  if (is_new) replace_file(folder, clustered_file, "");
+  try {
+    keep_directions(folder, *this);
+  } catch (const DiskError&) {
+    if (is_new) throw;
+  }
+}
+
+std::optional<MemberFile> MemberFile::directions_in(const Directory& folder) try {
+  return decode<MemberFile>(bytes_of(read_needed_file(folder, clustered_file)));
+} catch (const std::exception&) {
+  return std::nullopt;
 }
 
 void MemberFile::remove(const Directory& folder) {

@@ -41,6 +41,8 @@ struct MemberFile {
   [[nodiscard]] static bool is_in(const Directory& folder);
   // Throws WrongFolder for a single server's folder.
   [[nodiscard]] static MemberFile read(const Directory& folder);
+  // Only the cluster's id and members, from a spare copy, if that can be read.
+  [[nodiscard]] static std::optional<MemberFile> directions_in(const Directory& folder);
   // Durably. Once the file exists, this needs no room.
   void write(const Directory& folder) const;
   // Makes the folder a single server's.

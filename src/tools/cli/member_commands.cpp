@@ -14,6 +14,7 @@
 #include "folder/generation.hpp"
 #include "folder/kinds.hpp"
 #include "net/crypto.hpp"
+#include "net/errand.hpp"
 #include "runtime/cluster/archive_lookout.hpp"
 #include "runtime/cluster/overview.hpp"
 #include "runtime/listener.hpp"
@@ -31,6 +32,7 @@ using server::serving_primary;
 constexpr Duration time_to_answer = 10s;
 constexpr Duration time_to_be_heard = 2s;
 constexpr Duration time_to_take_over = 10s;
+constexpr Duration time_to_read_archive = 20s;
 constexpr Duration time_to_retire = 60s;
 constexpr std::size_t verifying_threads = 8;
 
@@ -41,9 +43,9 @@ Descriptor require_stopped(const Folder& database) {
   throw FolderInUse(fmt::format("a server is using {}; stop it first", database.path().string()));
 }
 
-StoppedDatabase::State migrate(const Folder& database) {
+StoppedDatabase::State migrate(const Folder& database, bool ask_archive) {
   StoppedDatabase stopped(database, require_stopped(database));
-  StoppedDatabase::State state = stopped.migrate();
+  StoppedDatabase::State state = stopped.migrate(ask_archive);
   stopped.close([](const std::string& why) {  // Otherwise a server will catch the archive up.
     if (why.ends_with("so this is an old disk")) throw Halted(why);
   });
@@ -52,7 +54,7 @@ StoppedDatabase::State migrate(const Folder& database) {
 
 // A member never waits for its archive, as a single server would have.
 StoppedDatabase::State migrate_current(const Folder& database) {
-  StoppedDatabase::State state = migrate(database);
+  StoppedDatabase::State state = migrate(database, /*ask_archive=*/true);
   if (!state.unread_archive) return state;
   throw DiskError(
       fmt::format("the archive must be read first, since this disk may be older: {}. To go on "
@@ -175,12 +177,12 @@ void require_no_data(const fs::path& path) {
 }
 
 // Gives the word of each member that runs.
-std::vector<server::Overview> require_nobody_serves(const Folder& folder) {
+std::vector<server::Overview> require_nobody_serves(const Folder& folder, const MemberFile& file) {
   for (const Time deadline = LeaseClock::now() + time_to_take_over;;
        std::this_thread::sleep_for(50ms)) {
     std::vector<server::Overview> overviews;
     try {
-      overviews = Contact(folder, time_to_answer).census();
+      overviews = Contact(folder, file, time_to_answer).census();
     } catch (const Error& error) {
       if (std::string_view(error.what()).find("of the members' protocol") == std::string_view::npos)
         return {};
@@ -218,7 +220,16 @@ void require_best_copy(const Folder& folder, const std::vector<server::Overview>
     }
   }
   const std::uint64_t history = MemberFile::read(folder.directory()).membership.history;
-  if (const auto lack = server::lack_shown_by_archive({}, folder, history, outline_of_log(disk))) {
+  const net::Errand<std::optional<std::string>> look(
+      "strake-lookout", [folder, history, log = outline_of_log(disk)] {
+        return server::lack_shown_by_archive({}, folder, history, log);
+      });
+  if (!look.ends_within(time_to_read_archive)) {
+    throw Misuse(
+        "the archive does not answer, and may have commits that this folder lacks. To go on "
+        "without it, add --anyway");
+  }
+  if (const auto lack = look.result()) {
     throw Misuse(
         *lack + ", so force another member or see `strake restore`. To give that up, add --anyway");
   }
@@ -401,6 +412,8 @@ std::string force_cluster(const fs::path& folder, bool anyway) {
   const Folder database(folder);
   if (anyway && has_lost_member_file(database)) {
     require_stopped(database);
+    if (const auto spare = MemberFile::directions_in(database.directory()))
+      require_nobody_serves(database, *spare);
     database.adopt(/*new_history=*/true);
     MemberFile::remove(database.directory());
     return fmt::format(
@@ -408,13 +421,15 @@ std::string force_cluster(const fs::path& folder, bool anyway) {
         "it, or run `strake cluster init` on it, and take a new backup.",
         folder.string());
   }
-  const cluster::Address self = MemberFile::read(database.directory()).self;
+  const MemberFile file = MemberFile::read(database.directory());
+  const cluster::Address& self = file.self;
   require_stopped(database);
-  const std::vector<server::Overview> running = require_nobody_serves(database);
+  const std::vector<server::Overview> running = require_nobody_serves(database, file);
   anyway ? give_up_damaged_log(database) : require_best_copy(database, running);
   database.adopt(/*new_history=*/true);
   MemberFile::remove(database.directory());
-  make_first_member(database, self, migrate(database));
+  // The archive knows nothing of this history, and may hang.
+  make_first_member(database, self, migrate(database, /*ask_archive=*/false));
   return fmt::format(
       "{} now has a new history, which needs a new backup. Start it with `strake serve {}`. Empty "
       "the other members' folders, and bring them back with `strake cluster join`.",

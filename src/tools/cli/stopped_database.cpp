@@ -49,10 +49,10 @@ AccountAnswer StoppedDatabase::carry_out(const AccountRequest& request) {
   return answer_to(request, accounts_, record.has_value());
 }
 
-StoppedDatabase::State StoppedDatabase::migrate() {
+StoppedDatabase::State StoppedDatabase::migrate(bool ask_archive) {
   if (!store_.accounts()) no_room_for_accounts().raise();
   folder_.require_keys_of(accounts_);
-  auto unread = server::require_no_proof_in_archive(folder_, store_);
+  auto unread = ask_archive ? server::require_no_proof_in_archive(folder_, store_) : std::nullopt;
   folder_.add_checksum();
   return {store_.history(), store_.newest().commit(), store_.accounts().value().revision,
           std::move(unread)};

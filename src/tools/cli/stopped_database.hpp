@@ -32,7 +32,7 @@ class StoppedDatabase {
   [[nodiscard]] const Folder& folder() const { return folder_; }
   [[nodiscard]] AccountAnswer carry_out(const AccountRequest& request);
   // Brings it to this release's format, as a server's start would.
-  [[nodiscard]] State migrate();
+  [[nodiscard]] State migrate(bool ask_archive);
   [[nodiscard]] Holdings holdings();
   // Ends every URL.
   void replace_keys();

@@ -121,9 +121,8 @@ Contact::Contact(const net::Url& url, Duration timeout)
     members_.push_back(port_of(first, Port::members));
 }
 
-Contact::Contact(const Folder& folder, Duration timeout)
+Contact::Contact(const Folder& folder, const MemberFile& file, Duration timeout)
     : key_(net::public_key_of(folder.keys().tls)), timeout_(timeout) {
-  const MemberFile file = MemberFile::read(folder.directory());
   for (const cluster::Address& member : file.membership.members) {
     members_.push_back(port_of(member, Port::members));
   }

@@ -11,7 +11,9 @@ class Contact {
   // By an administrator's URL.
   Contact(const net::Url& url, Duration timeout);
   // By a member's folder. Throws WrongFolder.
-  Contact(const Folder& folder, Duration timeout);
+  Contact(const Folder& folder, Duration timeout)
+      : Contact(folder, MemberFile::read(folder.directory()), timeout) {}
+  Contact(const Folder& folder, const MemberFile& file, Duration timeout);
 
   // Asks all members at once, and any others that they name. The best informed is first.
   [[nodiscard]] std::vector<Overview> survey() const;
