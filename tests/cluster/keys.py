@@ -50,7 +50,7 @@ def test_that_problem_outlasts_the_cluster_until_the_keys_are_replaced():
     assert not within(2, lambda: "strake rekey" in succeed(cluster.cli("status")))
 
 
-def test_an_administrator_who_never_had_them_gets_them_once_somebody_serves():
+def test_an_administrator_who_never_had_them_may_vouch_but_gets_them_only_on_anothers_word():
     cluster = Cluster().form()
     lost, *survivors = cluster.roles()
     cluster.url = succeed(cli("user", "add", lost.folder, "new", "--role", "administrator"))
@@ -61,9 +61,25 @@ def test_an_administrator_who_never_had_them_gets_them_once_somebody_serves():
     lost.empty()
     for machine in survivors:
         machine.start()
-    cluster.await_problem("vouch")
-    assert "a member's folder" in cluster.cli("cluster", "vouch").stderr
+    cluster.vouch()
+    assert cluster.get("part") == "saved"
+    refusal = cluster.cli("cluster", "replace", lost.name, lost.folder, "--address", lost.address)
+    assert "cluster vouch DIR" in refusal.stderr
     succeed(cli("cluster", "vouch", survivors[0].folder, "--timeout", HANG_TIME / 2))
+    lost.enter("replace", lost.name, url=cluster.url)
+    lost.start()
+    cluster.await_whole()
+
+
+def test_the_first_administrator_has_them_if_nobody_is_on_record():
+    cluster = Cluster().form()
+    lost, *survivors = cluster.roles()
+    for machine in cluster.machines:
+        machine.kill()
+    lost.empty()
+    for machine in survivors:
+        (machine.folder / "key-holders").unlink(missing_ok=True)  # As 0.3.0 left it.
+        machine.start()
     lost.enter("replace", lost.name, url=cluster.url)
     lost.start()
     cluster.await_whole()

@@ -5,6 +5,7 @@
 #include "net/crypto.hpp"
 #include "runtime/cluster/contact.hpp"
 #include "runtime/cluster/member_host.hpp"
+#include "runtime/cluster/overview.hpp"
 
 namespace strake::server {
 namespace {
@@ -18,6 +19,17 @@ protocol::Failure unconfirmed(const cluster::Name& member) {
               "give `strake cluster vouch` a member's folder instead of a URL"};
 }
 
+protocol::Failure keys_withheld() {
+  return {protocol::Cause::denied,
+          "the cluster serves on the word of an account that may have been revoked; first run "
+          "`strake cluster vouch DIR` on a member"};
+}
+
+bool makes_a_member(const Greeting::Request& request) {
+  return std::holds_alternative<AskInvitation>(request) ||
+         std::holds_alternative<AddMember>(request);
+}
+
 }  // namespace
 
 void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& reply) {
@@ -29,11 +41,13 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
       overview.invitation = {resources_.folder.keys(), file(),
                              Descent::of(resources_.folder.directory(), file().membership.history)};
     }
-    post([this, overview, request = greeting.request, reply](Time now) mutable {
-      if (const auto why = carry_out(request, now)) {
+    const bool by_holder = std::holds_alternative<Vouch>(greeting.request) && has_keys(greeting);
+    post([this, overview, request = greeting.request, by_holder, reply](Time now) mutable {
+      if (const auto why = carry_out(request, by_holder, now)) {
         return reply(protocol::Failure{protocol::Cause::unavailable, self_.name + ": " + *why});
       }
       overview.status = status_at(now);
+      overview.withholds_keys = withholds_keys_;
       reply(overview);
       if (dissolved_) net::asio::post(context_, leave_);  // Behind the reply.
     });
@@ -48,16 +62,17 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
     const bool served = holds();
     const bool settled = store_.revocations_are_settled();
     if (const auto refusal = refusal_of(greeting)) return reply(*refusal);
+    // Two disks may both lack a revocation. An account that has the keys gains nothing by that.
+    if (makes_a_member(greeting.request) && !has_keys(greeting)) {
+      if (!served) return reply(unconfirmed(self_.name));
+      if (withholds_keys_) return reply(keys_withheld());
+    }
     if (greeting.account.empty() || served ||
         std::holds_alternative<AskOverview>(greeting.request)) {
       return attend();
     }
     if (!settled) return reply(unconfirmed(self_.name));
-    if (std::holds_alternative<ConfirmAccount>(greeting.request)) {
-      // This disk may be older than it knows. An account that has the keys gains nothing by that.
-      const bool has_keys = key_holders_.contains(as_key_holder(greeting.account));
-      return has_keys ? attend() : reply(unconfirmed(self_.name));
-    }
+    if (std::holds_alternative<ConfirmAccount>(greeting.request)) return attend();
     inquiries_.post([this, inquire] { resources_.alarm.guard(inquire); });
   };
   commands_.post([this, admit] { resources_.alarm.guard(admit); });
@@ -65,6 +80,10 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
 
 KeyHolder MemberHost::as_key_holder(const std::string& account) {
   return {account, store_.accounts().value_or(Accounts()).by_name[account].salt};
+}
+
+bool MemberHost::has_keys(const Greeting& greeting) {
+  return greeting.account.empty() || key_holders_.contains(as_key_holder(greeting.account));
 }
 
 // Every revocation is in the logs of all members but one at most, so of any two, one knows of it.
@@ -129,8 +148,20 @@ cluster::Member::Refusal MemberHost::vouch(Time now) {
   return vouch_deferred_ ? std::nullopt : std::move(refusal);
 }
 
-cluster::Member::Refusal MemberHost::carry_out(const Greeting::Request& request, Time now) {
-  if (std::holds_alternative<Vouch>(request)) return vouch(now);
+cluster::Member::Refusal MemberHost::take_word(bool by_holder, Time now) {
+  const bool anyone_serves = serving_primary(member_->status(now)).has_value();
+  auto refusal = vouch(now);
+  if (by_holder) {
+    if (withholds_keys_.exchange(false) && anyone_serves) refusal.reset();
+  } else if (!refusal && !anyone_serves && file().membership.stage != cluster::Stage::alone) {
+    withholds_keys_ = true;
+  }
+  return refusal;
+}
+
+cluster::Member::Refusal MemberHost::carry_out(const Greeting::Request& request, bool by_holder,
+                                               Time now) {
+  if (std::holds_alternative<Vouch>(request)) return take_word(by_holder, now);
   if (const auto* switching = std::get_if<SwitchOver>(&request)) {
     return member_->switch_over(switching->successor, now);
   }

@@ -92,6 +92,7 @@ struct Overview {
   cluster::Status status;
   std::vector<std::string> own_problems;  // Such as a single server could have.
   std::optional<Invitation> invitation;   // If it was asked for.
+  bool withholds_keys = false;            // Until somebody who has them vouches.
 };
 
 // A Failure is encoded as in a Post, and the same in every version.

@@ -47,7 +47,8 @@ std::vector<KeyHolder> KeyHolders::add(const std::vector<KeyHolder>& holders) {
 
 bool KeyHolders::contains(const KeyHolder& holder) {
   const MutexLock lock(mutex_);
-  return std::ranges::count(all_, holder) > 0;
+  return all_.empty() ? holder.account == first_administrator
+                      : std::ranges::count(all_, holder) > 0;
 }
 
 std::vector<std::string> revoked_among(const std::vector<KeyHolder>& holders,

@@ -21,6 +21,7 @@ class KeyHolders {
 
   // Gives all of them.
   std::vector<KeyHolder> add(const std::vector<KeyHolder>& holders);
+  // Release 0.3.0 kept no record, and its manual has the first administrator fetch them.
   [[nodiscard]] bool contains(const KeyHolder& holder);
 
  private:

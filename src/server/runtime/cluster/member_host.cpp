@@ -356,6 +356,9 @@ void MemberHost::look_round(Time now) {
   consult_archive(status, now);
   use_first_start(status, now);
   use_deferred_vouch(status, now);
+  const auto in_sync = std::ranges::count_if(status.members, &cluster::MemberStatus::in_sync);
+  if (serving_primary(status) && std::cmp_equal(in_sync, cluster::full_cluster))
+    withholds_keys_ = false;
   direct_clients(status, now);
   strays_.judge(status.role == cluster::Role::primary, listener_.connections() > 0, now);
   judge_reach(now);

@@ -86,10 +86,13 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   // These are in commands.cpp.
   void on_command(const Greeting& greeting, const MemberPort::Reply& reply);
   [[nodiscard]] KeyHolder as_key_holder(const std::string& account);
+  [[nodiscard]] bool has_keys(const Greeting& greeting);
   [[nodiscard]] std::optional<protocol::Failure> refusal_of(const Greeting& greeting);
   [[nodiscard]] std::optional<protocol::Failure> doubt_about(const Greeting& greeting) const;
   [[nodiscard]] cluster::Member::Refusal vouch(Time now);
-  [[nodiscard]] cluster::Member::Refusal carry_out(const Greeting::Request& request, Time now);
+  [[nodiscard]] cluster::Member::Refusal take_word(bool by_holder, Time now);
+  [[nodiscard]] cluster::Member::Refusal carry_out(const Greeting::Request& request, bool by_holder,
+                                                   Time now);
 
   // These two are for any thread.
   [[nodiscard]] cluster::Status status() const;
@@ -112,6 +115,9 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   // As of the last heartbeat.
   cluster::Status status_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<Time> heard_of_archive_ = Time::min();  // From a member that has one.
+  // An account without the keys has vouched. This ends once one with them has, or three are in
+  // sync.
+  std::atomic<bool> withholds_keys_ = false;
 
   net::asio::io_context context_{1};
   net::asio::steady_timer timer_{context_};
