@@ -40,9 +40,14 @@ struct Idle {
   std::string ballast;  // Now and then, since a path with a wrong MTU carries only small packets.
 };
 
+// Where the sender was told to archive. A primary with no archive notes there what that lacks.
+struct ArchivePath {
+  std::string path;
+};
+
 // A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
 using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState, SentOn,
-                          std::vector<KeyHolder>>;
+                          std::vector<KeyHolder>, ArchivePath>;
 
 // The rest are from commands. Each gets one MembersReply.
 struct AskOverview {};

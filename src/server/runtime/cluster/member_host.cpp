@@ -221,7 +221,7 @@ void MemberHost::open_store(AsMember how) {
 
 void MemberHost::start_serving() {
   serving_ = true;
-  store_.start_serving();
+  store_.start_serving(others_archive_);
 }
 
 void MemberHost::on_lost_commit(const std::string& reason) {
@@ -247,6 +247,8 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
     port_.confirm(from, idle->process);
   } else if (const auto* holders = std::get_if<std::vector<KeyHolder>>(&post)) {
     background_jobs_.post([this, theirs = *holders] { key_holders_.add(theirs); });
+  } else if (const auto* archive = std::get_if<ArchivePath>(&post)) {
+    others_archive_ = archive->path;
   } else {
     heard_of_archive_ = LeaseClock::now();
     background_jobs_.post(
@@ -269,6 +271,11 @@ void MemberHost::take_archive_state(const cluster::Name& from, const ArchiveStat
 }
 
 void MemberHost::share_archive_state() {
+  if (const auto& archive = resources_.options.archive) {
+    std::error_code ignored;
+    const ArchivePath own{absolute(*archive, ignored)};
+    for (const auto& [name, heard] : heard_) port_.send(name, own);
+  }
   background_jobs_.post([this] {
     try {
       // Even if it was started without, so that whoever serves reports the lack.

@@ -59,13 +59,15 @@ MemberStore::MemberStore(const MemberResources& resources, AsMember how,
                                             resources.alarm);
 }
 
-void MemberStore::serve(PrimaryLease& primary_lease) {
+void MemberStore::serve(PrimaryLease& primary_lease,
+                        const std::optional<std::filesystem::path>& others_archive) {
   if (resources_.options.archive) {
     archiving_ = std::make_shared<Archiving>(resources_, store_, primary_lease, server_health_);
     if (archiving_->alarm.sounded()) return;
   }
-  mark_what_archive_lacks(server_health_->archive(), resources_.options.archive, resources_.folder,
-                          store_);
+  mark_what_archive_lacks(server_health_->archive(),
+                          archiving_ ? resources_.options.archive : others_archive,
+                          resources_.folder, store_);
   core::Settings settings = core_settings(resources_.folder.keys(), resources_.options.store);
   settings.old_leases_ended = true;
   service_ = std::make_unique<ServiceHost>(

@@ -33,7 +33,8 @@ class MemberStore {
   void wake_writer() { flush_wanted_.raise(); }
   void wake_indexer() { threads_->wake_indexer(); }
 
-  void serve(PrimaryLease& primary_lease);
+  void serve(PrimaryLease& primary_lease,
+             const std::optional<std::filesystem::path>& others_archive);
   // Both are null until then.
   [[nodiscard]] ServiceHost* service() const { return served_by_; }
   [[nodiscard]] AccountService* account_service() const { return account_service_.get(); }
