@@ -7,7 +7,7 @@
 **Cause.** A new member needs the keys, and nothing recorded who had fetched them.
 
 **Fix.** The member that gives them records the account and its salt, and tells the others. Once that account is revoked, the cluster has a problem until its keys are replaced.
-A later reading found that `dissolve` alone ended the problem, so a single server now reports it too.
+A later reading, and an independent test of the operator's tools by a model (OC3), found that `dissolve` alone ended the problem, so a single server now reports it too.
 
 **Test.** `Cluster.keys.*`, whose earlier form was an expected failure.
 

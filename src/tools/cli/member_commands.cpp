@@ -35,6 +35,8 @@ constexpr Duration time_to_take_over = 10s;
 constexpr Duration time_to_read_archive = 20s;
 constexpr Duration time_to_retire = 60s;
 constexpr std::size_t verifying_threads = 8;
+constexpr std::string_view undone_revocations =
+    "Any revocation that this folder lacked is undone: check `strake user list`.";
 
 // Gives the folder's turn.
 Descriptor require_stopped(const Folder& database) {
@@ -418,8 +420,8 @@ std::string force_cluster(const fs::path& folder, bool anyway) {
     MemberFile::remove(database.directory());
     return fmt::format(
         "{} no longer knew its address, so it is now a single server's, with a new history. Serve "
-        "it, or run `strake cluster init` on it, and take a new backup.",
-        folder.string());
+        "it, or run `strake cluster init` on it, and take a new backup. {}",
+        folder.string(), undone_revocations);
   }
   const MemberFile file = MemberFile::read(database.directory());
   const cluster::Address& self = file.self;
@@ -432,8 +434,8 @@ std::string force_cluster(const fs::path& folder, bool anyway) {
   make_first_member(database, self, migrate(database, /*ask_archive=*/false));
   return fmt::format(
       "{} now has a new history, which needs a new backup. Start it with `strake serve {}`. Empty "
-      "the other members' folders, and bring them back with `strake cluster join`.",
-      self.name, folder.string());
+      "the other members' folders, and bring them back with `strake cluster join`. {}",
+      self.name, folder.string(), undone_revocations);
 }
 
 // F19. A commit that the primary lacks was made in a later term, which both standbys knew. So it is
@@ -475,9 +477,10 @@ std::string dissolve_cluster(const fs::path& folder) {
   }
   return fmt::format(
       "The cluster has stopped for good. Start the single server with `strake serve {} --listen "
-      "{}`, "
-      "and every URL still works. The other members' folders can be emptied.{}",
-      folder.string(), listening_for(port_of(self, Port::clients)).to_string(), unreached);
+      "{}`. URLs that name {} still work, and `strake url` prints new ones for any that do not. "
+      "The other members' folders can be emptied.{}",
+      folder.string(), listening_for(port_of(self, Port::clients)).to_string(), self.for_clients,
+      unreached);
 }
 
 }  // namespace strake::cli
