@@ -23,6 +23,8 @@ that needs no log. `adopt` adds the empty segments that the copy lacks, if the m
 
 **Tests.** `Machine.move_of_the_log.*`, which fail without the fix.
 
+**Wrong guess.** At first a signal killed a server that had begun to stop by itself. `scripts/shake` showed that.
+
 **Cost.** One open a second. An archive that was behind gets a gap.
 
 **Left.** The commit's only copy has been deleted, so it is still lost if the server is killed first, has no room to fold, or takes over its 60 s to stop.

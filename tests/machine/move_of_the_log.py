@@ -4,12 +4,12 @@ import os
 import shutil
 from pathlib import Path
 
-from harness import HANG_TIME, MIB, Server, attempt, cli, make_objects, succeed, within
+from harness import HANG_TIME, MIB, Fault, Server, attempt, cli, make_objects, succeed, within
 from operating import part_in, put
 
 
-def move_the_log(commit, end):
-    server = Server()
+def move_the_log(commit, end, **options):
+    server = Server(**options)
     put(server, "old")
     log = server.folder / "log"
     with server.frozen():
@@ -35,6 +35,18 @@ def test_between_the_copy_and_the_removal():
 
 def test_an_idle_server_stops_by_itself():
     move_the_log(lambda _: None, await_the_stop)
+
+
+def test_a_signal_does_not_cut_that_short():
+    pause = Fault("pause", "pages/images")
+
+    def stop_it_too(server):
+        assert within(HANG_TIME, lambda: "stopping" in server.log())
+        server.process.terminate()
+        pause.end()
+        await_the_stop(server)
+
+    move_the_log(lambda _: pause.begin(), stop_it_too, launcher=pause.launcher)
 
 
 def test_the_copy_lacks_whole_files_and_a_save_fails():

@@ -180,6 +180,7 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
     store.close();
     return false;
   }
+  std::optional<StopSignals> signals;
   {
     const ArchiveWatch watch(options.archive, folder, store.history(), alarm, accounts);
     ServerHealth server_health(folder, disk);
@@ -197,7 +198,7 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
                           [&] { return engine.host().status(std::chrono::seconds(3)); });
     server_health.on_monitor(monitor.address().to_string());
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());
-    std::optional<StopSignals> signals(stop);
+    signals.emplace(stop);
     const std::size_t capacity = connections_within(file_limit);
     Routing::State route{.host = &engine.host(), .account_service = &account_service};
     if (const std::uint64_t generation = generation_of(folder.directory()); generation != 0) {
@@ -209,13 +210,16 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
                  store.newest().commit(), capacity);
     alarm.guard([&context] { context.run(); });
-    signals.reset();
+    if (!alarm.sounded()) signals.reset();
     try {
       alarm.rethrow_if_sounded();
     } catch (const std::exception& error) {
       options.on_stopping(&error);
     }
     mark_if_behind(folder, alarm);  // At once, since stopping may take long or be cut short.
+    alarm.guard([&] {
+      if (signals && !store.log_was_removed()) signals.reset();  // Or a signal would lose commits.
+    });
     spdlog::info("stopping");
   }
   mark_if_behind(folder, alarm);

@@ -152,9 +152,11 @@ void Store::close() {
   });
 }
 
+bool Store::log_was_removed() const { return state_->maintenance.log_was_removed(); }
+
 void Store::outlive_log() {
   State& state = *state_;
-  if (!state.maintenance.log_was_removed()) return;
+  if (!log_was_removed()) return;
   for (Group& group : state.take_unindexed()) state.contents.apply(group, true);
   state.maintenance.store_all({state.forced_commit, state.confirmed_end});
 }

@@ -235,6 +235,7 @@ class Store {
   // If the log's files have been removed, as by a move to another disk, a copy of them may lack the
   // last commits. This then stores all in pages. Once no other thread writes, even after a failure.
   void outlive_log();
+  [[nodiscard]] bool log_was_removed() const;
   // Does one bounded step of cleaning, compaction or checkpointing, and says whether it found
   // any. After it throws, stop the server.
   bool clean();
