@@ -109,6 +109,17 @@ bool meets_a_passing_error(int file, std::uint64_t offset, std::uint64_t size) {
          (!std::filesystem::exists(setting("FAULT_SWITCH") + ".passing") || left-- > 0);
 }
 
+// It fails if it has the text in the switch's file, and then leaves a file.
+bool is_an_unlucky_write(int file, const iovec& piece) {
+  if (!strikes("unlucky-write", file)) return false;
+  std::string text;
+  std::getline(std::ifstream(setting("FAULT_SWITCH")), text);
+  const std::string_view bytes(static_cast<const char*>(piece.iov_base), piece.iov_len);
+  if (text.empty() || bytes.find(text) == std::string_view::npos) return false;
+  std::ofstream(setting("FAULT_SWITCH") + ".struck").close();
+  return true;
+}
+
 bool lets_force(int file) {
   static std::atomic<int> forces = 0;  // Here $FAULT_DETAIL is how many it lives through.
   if (strikes("killed") && std::to_string(forces++) == setting("FAULT_DETAIL"))
@@ -143,7 +154,7 @@ ssize_t pread(int file, void* into, size_t size, off_t offset) {
 ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int flags) {
   wait_out_a_stall(file);
   wait_out_a_pause(file);
-  if (strikes("bad-write", file) ||
+  if (strikes("bad-write", file) || is_an_unlucky_write(file, *pieces) ||
       meets_a_bad_sector(file, offset, pieces->iov_len, "unwritable-sectors")) {
     errno = EIO;
     return -1;
