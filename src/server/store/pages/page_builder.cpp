@@ -291,12 +291,24 @@ AsidePages PageBuilder::read_aside(std::optional<PageId> id) {
   AsidePages found{list.through};
   for (auto& [about, version] : list.images) {
     if (id) {
-      const Page page = about.taken.empty() ? Page() : read_kept(*id, version);
+      Page page = about.taken.empty() ? Page() : read_kept(*id, version);
+      std::ignore = rescue({*id, about.commit, /*aside=*/true}, page);
       if (page.whole()) about.objects = page.select(about.taken);
     }
     found.pages.push_back(std::move(about));
   }
   return found;
+}
+
+PageCopy PageBuilder::copy_aside(const PageVersion& wanted) try {
+  for (const auto& [about, version] : index_.aside().list(wanted.page).images) {
+    if (about.commit != wanted.commit) continue;
+    Page page = read_kept(wanted.page, version);
+    if (page.whole()) return {wanted, PageCopy::Result::whole, std::move(page)};
+  }
+  return {wanted};
+} catch (const DiskError&) {
+  return {wanted};
 }
 
 Page PageBuilder::read_kept(PageId id, const KeptVersion& version) {

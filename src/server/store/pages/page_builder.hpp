@@ -43,6 +43,8 @@ class PageBuilder {
   // Likewise, those that they keep for revisions.
   bool check_kept_images(std::span<const PageId> ids);
   [[nodiscard]] AsidePages read_aside(std::optional<PageId> id);
+  // One such version, for another member.
+  [[nodiscard]] PageCopy copy_aside(const PageVersion& wanted);
 
   // Builds a page's newest version, so that the index learns its size and readers find it ready.
   // Never waits for the disk: what needs that is left for refresh_postponed().

@@ -52,6 +52,7 @@ bool PageRescue::is_cached(PageId page) const {
 PageCopy PageRescue::read(const PageVersion& version) const {
   using Result = PageCopy::Result;
   Contents& contents = parts_.contents;
+  if (version.aside) return contents.builder.copy_aside(version);
   if (version.commit > contents.newest().commit()) return {version, Result::not_yet};
   auto recipe = contents.index.recipe(version.page, version.commit, Use::no);
   if (!recipe || recipe->commit != version.commit) return {version, Result::replaced};
@@ -62,7 +63,7 @@ PageCopy PageRescue::read(const PageVersion& version) const {
 }
 
 void PageRescue::take(const PageCopy& copy) {
-  if (copy.result == PageCopy::Result::whole && copy.page.whole()) {
+  if (copy.result == PageCopy::Result::whole && copy.page.whole() && !copy.version.aside) {
     PageIndex& index = parts_.contents.index;
     const std::array images{Image{copy.version.page, copy.version.commit, copy.page}};
     index.remember(images.front());

@@ -7,6 +7,7 @@ namespace strake {
 struct PageVersion {
   PageId page = 0;
   CommitNumber commit = 0;
+  bool aside = false;  // Then it is what the commit set aside.
 
   auto operator<=>(const PageVersion&) const = default;
 };
