@@ -32,31 +32,32 @@ bool makes_a_member(const Greeting::Request& request) {
 
 }  // namespace
 
-void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& reply) {
-  const auto attend = [this, greeting, reply] {
-    Overview overview{.name = self_.name, .own_problems = store_.problems()};
-    note_lack_of_archive(overview.own_problems);
-    if (std::holds_alternative<AskInvitation>(greeting.request)) {
-      if (!greeting.account.empty()) key_holders_.add({as_key_holder(greeting.account)});
-      overview.invitation = {resources_.folder.keys(), file(),
-                             Descent::of(resources_.folder.directory(), file().membership.history)};
+void MemberHost::attend(const Greeting& greeting, const MemberPort::Reply& reply) {
+  Overview overview{.name = self_.name, .own_problems = store_.problems()};
+  note_lack_of_archive(overview.own_problems);
+  if (std::holds_alternative<AskInvitation>(greeting.request)) {
+    if (!greeting.account.empty()) key_holders_.add({as_key_holder(greeting.account)});
+    overview.invitation = {resources_.folder.keys(), file(),
+                           Descent::of(resources_.folder.directory(), file().membership.history)};
+  }
+  const bool by_holder = std::holds_alternative<Vouch>(greeting.request) && has_keys(greeting);
+  post([this, overview, request = greeting.request, by_holder, reply](Time now) mutable {
+    if (const auto why = carry_out(request, by_holder, now)) {
+      return reply(protocol::Failure{protocol::Cause::unavailable, self_.name + ": " + *why});
     }
-    const bool by_holder = std::holds_alternative<Vouch>(greeting.request) && has_keys(greeting);
-    post([this, overview, request = greeting.request, by_holder, reply](Time now) mutable {
-      if (const auto why = carry_out(request, by_holder, now)) {
-        return reply(protocol::Failure{protocol::Cause::unavailable, self_.name + ": " + *why});
-      }
-      overview.status = status_at(now);
-      overview.withholds_keys = withholds_keys_;
-      reply(overview);
-      if (dissolved_) net::asio::post(context_, leave_);  // Behind the reply.
-    });
-  };
-  const auto inquire = [this, greeting, reply, attend] {
+    overview.status = status_at(now);
+    overview.withholds_keys = withholds_keys_;
+    reply(overview);
+    if (dissolved_) net::asio::post(context_, leave_);  // Behind the reply.
+  });
+}
+
+void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& reply) {
+  const auto inquire = [this, greeting, reply] {
     if (const auto doubt = doubt_about(greeting)) return reply(*doubt);
-    attend();
+    attend(greeting, reply);
   };
-  const auto admit = [this, greeting, reply, attend, inquire] {
+  const auto admit = [this, greeting, reply, inquire] {
     // Only its store can tell who the administrators are.
     if (!greeting.account.empty()) store_.await_first_opening();
     const bool served = holds();
@@ -69,10 +70,10 @@ void MemberHost::on_command(const Greeting& greeting, const MemberPort::Reply& r
     }
     if (greeting.account.empty() || served ||
         std::holds_alternative<AskOverview>(greeting.request)) {
-      return attend();
+      return attend(greeting, reply);
     }
     if (!settled) return reply(unconfirmed(self_.name));
-    if (std::holds_alternative<ConfirmAccount>(greeting.request)) return attend();
+    if (std::holds_alternative<ConfirmAccount>(greeting.request)) return attend(greeting, reply);
     inquiries_.post([this, inquire] { resources_.alarm.guard(inquire); });
   };
   commands_.post([this, admit] { resources_.alarm.guard(admit); });

@@ -85,6 +85,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
 
   // These are in commands.cpp.
   void on_command(const Greeting& greeting, const MemberPort::Reply& reply);
+  void attend(const Greeting& greeting, const MemberPort::Reply& reply);
   [[nodiscard]] KeyHolder as_key_holder(const std::string& account);
   [[nodiscard]] bool has_keys(const Greeting& greeting);
   [[nodiscard]] std::optional<protocol::Failure> refusal_of(const Greeting& greeting);
