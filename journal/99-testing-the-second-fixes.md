@@ -50,7 +50,6 @@ KC6's still failed, and is listed again. BR3's lost its connection with six test
 
 ## Leads that were left
 
-- During a takeover the status had `can_lose_one` beside "nobody serves" in 245 of 7,120 polls, at 2280937a.
 - A guest with 800,000 locked ranges held an editor up for 2.4 s. A write that was rolled back still gets `Claimed`.
 - Once, rot in the log with a power cut gave exit 19, as the archive had a commit that recovery had cut.
 - Once, with a member gone and another's etcd killed, `replace` waited 18 s and the status did not name `vouch`.
@@ -59,8 +58,7 @@ KC6's still failed, and is listed again. BR3's lost its connection with six test
 - With the server stopped, `user revoke` waited 40 s for a frozen archive.
 - `/health` printed a revision's name and account, at ad0ee055.
 - On a disk whose reads all fail slowly, a crowd gets a timeout and not the disk's error.
-- From reading: `force --anyway` with a damaged `member` skips the check that nobody serves; a slow standby may give up its store after a large drop;
-  a copy zeroes unreadable receipts; a copy's check that ends in an error is not repeated.
+- From reading: a slow standby may give up its store after a large drop.
 - A hung read by the archive's scrub holds up a single server's stop, for about the manual's 60 s, while health is good.
 - Six updates of one load got `Misuse` for an enclosing update's lock. Whether that load nests them was not checked.
 - Also from reading: a takeover's record whose flush failed counts as written at the next try; a standby that never led may count as never archived;
