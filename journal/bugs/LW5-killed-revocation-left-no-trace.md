@@ -10,6 +10,6 @@
 
 **Test.** `Machine.killed_revocation.*` failed as an expected failure.
 
-**Cost.** One force for each such command, or 2 s if the archive hangs. A command that fails after that leaves a needless warning until the next start.
+**Cost.** One force for each such command, or 2 s if the archive hangs. A command that fails after that leaves a needless warning until the next change.
 
 **Left.** A restore without the archive cannot know of any later change, and says so.

@@ -10,13 +10,16 @@ struct ArchiveMark {
   static constexpr const char* file_name = "00000000000000000000.ahead";
 
   CommitNumber commit = 0;
-  std::uint64_t revision = 0;  // Of the accounts.
+  std::uint64_t revision = 0;  // Of the accounts. A command marks it before it makes it.
+  CommitNumber feared = 0;     // One that may have been confirmed.
 
   bool operator==(const ArchiveMark&) const = default;
 
+  void raise(const ArchiveMark& to);
+
   // Blank if the history's folder has none. Throws Corrupt or DiskError.
   [[nodiscard]] static ArchiveMark read(const Directory& folder);
-  // Keeps a later commit that is there. Only the first needs room. Throws DiskError.
+  // Raises the one that is there. Only the first needs room. Throws DiskError.
   void write(const Directory& folder) const;
 };
 

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/mark.hpp"
 #include "files/slot_file.hpp"
 
 namespace strake {
@@ -45,9 +46,9 @@ Readable last_readable(const Directory& folder, std::uint64_t history,
   return found;
 }
 
-ForeignArchive::ForeignArchive(const Directory& folder, CommitNumber commit)
-    : Error(fmt::format("the archive in {} has a commit {} that this database lacks",
-                        folder.path().string(), commit)) {}
+ForeignArchive::ForeignArchive(const Directory& folder, CommitNumber commit, std::string_view verb)
+    : Error(fmt::format("the archive in {} {} a commit {} that this database lacks",
+                        folder.path().string(), verb, commit)) {}
 
 ForeignArchive::ForeignArchive(const Directory& folder)
     : Error(fmt::format("the archive in {} has a change to the accounts that this database lacks",
@@ -90,6 +91,15 @@ void require_known_end(const Directory& folder, std::uint64_t history,
   if (!found.refused) return;
   throw DiskError(
       fmt::format("neither the end nor the newest file in {} can be read", folder.path().string()));
+}
+
+void require_marked_commit(const Directory& folder, CommitNumber last) {
+  CommitNumber marked = 0;
+  try {
+    marked = ArchiveMark::read(folder).commit;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the start writes it anew.
+  }
+  if (marked > last) throw ForeignArchive(folder, marked, "knows of");
 }
 
 // An adopted history may begin by repeating some of the commits that `epochs` made.

@@ -10,7 +10,7 @@ namespace strake {
 // differently.
 class ForeignArchive : public Error {
  public:
-  ForeignArchive(const Directory& folder, CommitNumber commit);
+  ForeignArchive(const Directory& folder, CommitNumber commit, std::string_view verb = "has");
   // For a change to the accounts.
   explicit ForeignArchive(const Directory& folder);
 };
@@ -49,5 +49,8 @@ void require_known_end(const Directory& folder, std::uint64_t history,
 [[nodiscard]] bool began_after(const Directory& archive, std::uint64_t history,
                                std::uint64_t earlier, const std::string& origin,
                                std::span<const Epoch> epochs);
+
+// Throws ForeignArchive if the mark shows a commit after a stopped database's `last`.
+void require_marked_commit(const Directory& folder, CommitNumber last);
 
 }  // namespace strake

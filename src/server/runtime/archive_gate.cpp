@@ -32,11 +32,14 @@ void end_problem(std::optional<std::string>& problem, const char* news) {
 }  // namespace
 
 void ArchiveGate::mark_in(std::filesystem::path folder, ArchiveMark recovered) {
-  const MutexLock lock(mutex_);
+  MutexLock lock(mutex_);
   check(!marker_, "a gate has one archive");
-  marker_ = std::make_unique<ArchiveMarker>(std::move(folder), recovered.revision);
+  marker_ = std::make_unique<ArchiveMarker>(std::move(folder));
   marked_ = recovered.commit;
   attempted_ = std::max(attempted_, recovered.commit);
+  if (archived_ >= recovered.commit && archived_revision_ >= recovered.revision) return;
+  // This run confirms what the last one logged. If the gate is open, the start has waited already.
+  mark(lock, recovered, open_ ? Duration() : longest_wait);
 }
 
 void ArchiveGate::mark(std::unique_lock<std::mutex>& lock, ArchiveMark to, Duration patience) {

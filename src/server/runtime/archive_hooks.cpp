@@ -28,7 +28,7 @@ void mark_as_left(const std::filesystem::path& earlier, const std::filesystem::p
   if (equivalent(earlier, next, absent)) return;
   const Directory folder(earlier);
   const auto end = SlotFile::read<ArchiveEnd>(folder, end_name_in(folder));
-  if (end) ArchiveMark{.commit = end->through.number + 1}.write(folder);
+  if (end) ArchiveMark{.feared = end->through.number + 1}.write(folder);
 }
 
 }  // namespace

@@ -8,8 +8,7 @@ namespace strake::server {
 
 class ArchiveMarker::Rounds {
  public:
-  Rounds(std::filesystem::path folder, ArchiveMark first)
-      : folder_(std::move(folder)), wanted_(first) {}
+  explicit Rounds(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   void run() {
     for (Duration rest{};; rest = usual_rest) {
@@ -25,7 +24,7 @@ class ArchiveMarker::Rounds {
 
   void raise(ArchiveMark to, Duration patience) {
     MutexLock lock(mutex_);
-    wanted_ = {std::max(wanted_.commit, to.commit), std::max(wanted_.revision, to.revision)};
+    wanted_.raise(to);
     changed_.notify_all();
     if (patience <= Duration::zero()) return;
     const std::uint64_t request = ++asked_;
@@ -77,8 +76,8 @@ class ArchiveMarker::Rounds {
   bool ending_ STRAKE_GUARDED_BY(mutex_) = false;
 };
 
-ArchiveMarker::ArchiveMarker(std::filesystem::path folder, std::uint64_t revision)
-    : rounds_(std::make_shared<Rounds>(std::move(folder), ArchiveMark{.revision = revision})),
+ArchiveMarker::ArchiveMarker(std::filesystem::path folder)
+    : rounds_(std::make_shared<Rounds>(std::move(folder))),
       errand_("strake-mark", [rounds = rounds_] { rounds->run(); }) {}
 
 ArchiveMarker::~ArchiveMarker() {

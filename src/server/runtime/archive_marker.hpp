@@ -9,7 +9,7 @@ namespace strake::server {
 // Thread-safe.
 class ArchiveMarker {
  public:
-  ArchiveMarker(std::filesystem::path folder, std::uint64_t revision);
+  explicit ArchiveMarker(std::filesystem::path folder);
   ArchiveMarker(const ArchiveMarker&) = delete;
   ArchiveMarker& operator=(const ArchiveMarker&) = delete;
   ~ArchiveMarker();

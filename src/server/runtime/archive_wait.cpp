@@ -116,6 +116,7 @@ class ArchiveInquiry {
         require_live(archive, pedigree_);
       }
       if (own) require_known_end(*own, state_.history, epochs_, accounts_);
+      if (own) require_marked_commit(*own, epochs_.back().after);
     } catch (const ForeignArchive& proof) {
       refuse_old_disk(folder_.path(), path, proof);
     } catch (const DiskError&) {

@@ -134,7 +134,7 @@ std::optional<std::string> ArchiveReader::shortfall(CommitNumber reached) const 
   } catch (const Error& error) {
     return fmt::format("Nothing tells whether the archive is whole, since {}", error.what());
   }
-  if (mark_.commit > reached) {
+  if (std::max(mark_.commit, mark_.feared) > reached) {
     return fmt::format(
         "The archive was behind when it was last written, or the database has left it. It may lack "
         "confirmed commits after {}",

@@ -14,6 +14,7 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
         process_(process),
         changed_(vault.scheduler_),
         archiver_(setup, process.store(), gate_, alarm_) {
+    vault_.runs_.push_back(this);
     if (setup.reign < vault_.reign_) return;
     vault_.reign_ = setup.reign;
     vault_.run_ = this;
@@ -22,6 +23,7 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
   Run& operator=(const Run&) = delete;
   ~Run() override {
     std::ignore = problems();
+    std::erase(vault_.runs_, this);
     if (is_newest()) vault_.run_ = nullptr;
   }
 
@@ -272,7 +274,7 @@ CommitNumber Vault::note_ends(const backup::ArchiveReader& archive) {
 }
 
 void Vault::try_newest_backup() {
-  if (run_ != nullptr) std::ignore = run_->problems();
+  for (Run* run : runs_) std::ignore = run->problems();
   Copy copy = backups_.at(promised_from_);
   try {
     restore(copy);

@@ -56,6 +56,7 @@ class Vault {
   Duration backup_interval_;
 
   Run* run_ = nullptr;         // The newest, while it lasts.
+  std::vector<Run*> runs_;     // A primary that has been replaced may have reported a gap too.
   std::optional<Term> reign_;  // Of that.
   // A successor has said what became of their commits, while it reported no problem.
   std::set<std::uint64_t> settled_epochs_;
