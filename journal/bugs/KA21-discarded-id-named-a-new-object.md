@@ -17,3 +17,5 @@ Taking over the discarded extents, as if their transactions had aborted, was rej
 adoption or a load, the odds are as before.
 
 **Test.** `Machine.discarded_ids.two_restores_draw_alike`.
+
+**Not chosen.** Mixing the clock into the draw would pass the expected failure, and leave the odds as they are. Two restores with no archive share only the backup, which may be a copy.

@@ -24,3 +24,4 @@ An independent test of this fix, by a model, found three mistakes in it:
 **Cost.** After a restore, `force` or `dissolve`, a connection by the earlier URL takes 2 to 3 s for as long as one of its addresses is silent. A new URL ends that.
 
 **What it cannot see.** A client that reaches no member at all cannot tell a trial from a real restore, as while all three restart.
+A flag that marks a restore as real would tell them apart, but 0.3.0 promises that clients follow a plain one.

@@ -11,7 +11,7 @@
 **Fix.** The command that begins a history writes those three facts down, in `descent` and `unserved`. The rule is then:
 
 1. A history is refused if the archive records that it was replaced, or another is running there.
-2. If it has no files there, it must also be later than the live one. It is if it descends from that, began after that was last served there, or has never been served. It is not if that descends from it.
+2. If it has no files there, it must also be later than the live one. It is if it descends from that, began after that was first served there, or has never been served. It is not if that descends from it.
 3. It records that it has replaced all the others, and a single server confirms nothing before that.
 
 **Tests.** `Machine.unarchived_folder_takes_a_later_archive`, `old_folder_takes_a_later_archive` and `newest_history_is_called_old`.

@@ -71,6 +71,16 @@ void require_no_database(const fs::path& path) {
       fmt::format("{} holds a database; serve it, or choose another folder", path.string()));
 }
 
+// If release 0.3 made it, only its blank address says that it has never been served.
+void note_unserved_restore(const Directory& database) {
+  if (!database.contains(generation_file) || database.contains(Descent::file_name)) return;
+  try {
+    PosixDisk disk(database, PosixDisk::Access::peek);
+    note_unserved(database, storage::read_root(disk).identity.history);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it then passes for one that has.
+  }
+}
+
 // So that the next try finds the folder as this one did. The store's folders were empty, and have
 // been locked since.
 void undo_creation(PosixDisk& disk) {
@@ -274,7 +284,9 @@ std::unique_ptr<PrivateFile> Folder::announce(const net::Address& address) const
   auto file = std::make_unique<PrivateFile>(directory_, address_file, O_WRONLY | O_CREAT);
   // On some file systems even overwriting fails when the disk is full.
   const std::string line = address.to_string() + '\n';
-  if (!read_needed_file(directory_, address_file).starts_with(line)) file->write(line);
+  const std::string last = read_needed_file(directory_, address_file);
+  if (last == "\n") note_unserved_restore(directory_);
+  if (!last.starts_with(line)) file->write(line);
   file->lock();
   return file;
 }

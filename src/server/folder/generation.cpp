@@ -17,6 +17,11 @@ Descent whatever_descent_in(const Directory& folder) {
   }
 }
 
+void raise_generation(const Directory& folder, std::uint64_t generation) {
+  if (generation <= generation_of(folder)) return;
+  replace_file(folder, generation_file, std::to_string(generation) + '\n');
+}
+
 bool is_unserved(const Directory& database, std::uint64_t history) {
   try {
     return database.contains(unserved_file) &&
@@ -42,9 +47,12 @@ std::uint64_t next_generation(const Directory& folder) {
   return std::max<std::uint64_t>(generation_of(folder) + 1, now / std::chrono::milliseconds(1));
 }
 
-void raise_generation(const Directory& folder, std::uint64_t generation) {
-  if (generation <= generation_of(folder)) return;
-  replace_file(folder, generation_file, std::to_string(generation) + '\n');
+void try_to_date(const Directory& archived, const Directory& database) {
+  const std::uint64_t arrival = generation_of(archived) == 0 ? next_generation(archived) : 0;
+  try {
+    raise_generation(archived, std::max(arrival, generation_of(database)));
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): it then passes for the latest.
+  }
 }
 
 Descent Descent::of(const Directory& database, std::uint64_t history) {
@@ -66,7 +74,7 @@ void begin_history(const Directory& database, Descent descent, std::uint64_t kno
   descent.began = descent.generation = std::max(next_generation(database), known + 1);
   raise_generation(database, descent.generation);
   descent.write(database);
-  replace_file(database, unserved_file, history_folder_name(descent.history));
+  note_unserved(database, descent.history);
 }
 
 // The descent goes first, since only the other file may say when the history began.
@@ -75,6 +83,10 @@ void renew_generation(const Directory& database, std::uint64_t history) {
   descent.generation = next_generation(database);
   descent.write(database);
   raise_generation(database, descent.generation);
+}
+
+void note_unserved(const Directory& database, std::uint64_t history) {
+  replace_file(database, unserved_file, history_folder_name(history));
 }
 
 void note_served(const Directory& database) {

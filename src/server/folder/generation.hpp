@@ -11,8 +11,8 @@ namespace strake {
 // Zero if there has been no such command, or its record is damaged.
 [[nodiscard]] std::uint64_t generation_of(const Directory& folder);
 [[nodiscard]] std::uint64_t next_generation(const Directory& folder);
-// For a history's folder in an archive. Throws DiskError.
-void raise_generation(const Directory& folder, std::uint64_t generation);
+// Raises that of a history's folder in an archive to the database's, and at first to the present.
+void try_to_date(const Directory& archived, const Directory& database);
 
 // Where a folder's history stands among the others of its database.
 struct Descent {
@@ -33,10 +33,11 @@ struct Descent {
 inline constexpr const char* unserved_file = "unserved";
 
 // Records the next generation, or one past the `known` one of another folder, for the time when
-// this is no member's. These three throw DiskError.
+// this is no member's. These four throw DiskError.
 void begin_history(const Directory& database, Descent descent, std::uint64_t known = 0);
 // Likewise for a history that goes on.
 void renew_generation(const Directory& database, std::uint64_t history);
+void note_unserved(const Directory& database, std::uint64_t history);
 void note_served(const Directory& database);
 // Throws Corrupt if a record of the generation is damaged.
 void check_generation(const Directory& database);

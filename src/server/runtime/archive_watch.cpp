@@ -122,14 +122,12 @@ class ArchiveWatch::Rounds {
       attendance_ = attend(*own);
       require_still_live(archive, pedigree_.history);  // It may have waited for a takeover.
     }
-    raise_generation(*own, generation_);
   }
 
   const std::filesystem::path archive_;
   const bool named_;
   const Folder folder_;
   Pedigree pedigree_;
-  const std::uint64_t generation_ = generation_of(folder_.directory());
   std::optional<PrivateFile> attendance_;
 
   Mutex mutex_;

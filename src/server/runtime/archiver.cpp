@@ -184,6 +184,7 @@ void Archiver::open() {
   const Directory folder = archive.make_child(name);
   writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
                   /*for_backup=*/gate_.announced() > afresh_for_);
+  if (setup_.serves) try_to_date(folder, setup_.database);
   survey_.emplace(folder, source_.history);
   if (state_->place != ArchiveState::place_of(setup_.archive)) survey_->force_all();
   if (!state_->needed_from) need_all_of(folder);
