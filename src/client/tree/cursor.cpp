@@ -93,10 +93,6 @@ void Cursor::load() {
   ++leaves_;
   auto [leaf, page] = tree_.whole_leaf(start, tidy_leaf(tree_, start), &ahead_);
   pages_ = {leaf.page, leaf.donor != 0 ? leaf.donor : leaf.page};
-  if (editor_ != nullptr && !tree_.work().is_view() && leaf.donor == 0 &&
-      page.lower_bound(first_bucket_serial) == page.count()) {
-    editor_->note_empty(tree_, leaf.page, start);
-  }
 
   // Sorting is most of a short scan's cost, so only what is wanted is gathered.
   Leaf wanted = leaf;

@@ -15,9 +15,6 @@ constexpr std::size_t urgent_leaf = spilled_leaf / 4;
 // Beyond this they all do, and not only the volunteers.
 constexpr std::size_t swollen_leaf = limits::spilled_page / 4;
 
-// If scans pass more empty leaves, whoever was to merge them has gone or fallen behind.
-constexpr std::size_t most_left_empty = 16;
-
 // Whether an update may leave the leaf to upkeep, having added `own` of its bytes. Those who add a
 // few keys come in crowds, and would only defeat one another if they all tried to split it first.
 bool may_spill(std::size_t size, std::size_t own) {
@@ -102,17 +99,10 @@ std::optional<Value> Editor::erase(const Tree& tree, Key key) {
   return spot.value;
 }
 
-void Editor::note_empty(const Tree& tree, PageId leaf, Key key) {
-  if (tasks_.contains(leaf)) return;
-  left_empty_[leaf] = {.root = tree.root(), .key = std::string(key), .urgent = true};
-}
-
 std::vector<RebalanceTask> Editor::tasks() const {
   std::vector<RebalanceTask> all;
   all.reserve(tasks_.size());
   for (const auto& [page, task] : tasks_) all.push_back(task);
-  if (left_empty_.size() <= most_left_empty) return all;
-  for (const auto& [page, task] : left_empty_) all.push_back(task);
   return all;
 }
 

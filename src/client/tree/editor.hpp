@@ -31,8 +31,6 @@ class Editor {
   // and before the commit.
   void place(client::Work& work);
 
-  // A scan has found no keys in the leaf that covers `key`.
-  void note_empty(const Tree& tree, PageId leaf, Key key);
   [[nodiscard]] std::vector<RebalanceTask> tasks() const;
   // Those that are due if the transaction does not commit.
   [[nodiscard]] std::span<const RebalanceTask> tasks_if_aborted() const {
@@ -59,7 +57,6 @@ class Editor {
   boost::unordered_flat_set<PageId> reshaped_;  // The roots of trees whose branches it has locked.
   HashMap<PageId, std::size_t> added_;          // The bytes that it has put in each leaf.
   std::map<PageId, RebalanceTask> tasks_;
-  std::map<PageId, RebalanceTask> left_empty_;  // By others.
   std::vector<RebalanceTask> tasks_if_aborted_;
   std::optional<Turn> turn_;
   Gaps gaps_;

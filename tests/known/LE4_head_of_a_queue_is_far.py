@@ -1,4 +1,4 @@
-"""LE4: an index that is used as a queue keeps its first key a few pages away."""
+"""An index that is used as a queue keeps its first key a few pages away."""
 
 from harness import Server, require, within
 from operating import put
