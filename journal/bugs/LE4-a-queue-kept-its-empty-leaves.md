@@ -6,12 +6,9 @@
 
 **Cause.** Only the connection that emptied a leaf merged it, in the background.
 
-**Fix.** An update whose scans pass more than 16 leaves that others left empty merges them before its commit returns.
+**Tried, and undone.** An update whose scans passed more than 16 empty leaves merged them before its commit returned, and `Known.LE4*` passed. An independent test of that,
+by a model, found a commit 50 ms away that took 20 s, with a timeout of 5 (OF1). Merging only the scanned leaves would still add a wait that the promises do not list.
 
-**Test.** `Machine.head_of_a_queue.*`, which failed before.
+**Not taken.** Merging within every commit that empties a leaf, for the same reason.
 
-**Cost.** That commit returns later, by a few round trips for each leaf that its scan had already paid one for.
-
-**Not taken.** Merging within every commit that empties a leaf. A distant client's mass erase would then wait for minutes.
-
-**Open** (`Known.LE4*`). If only views scan the index, its leaves stay until a neighbour is merged. A view may not write.
+**Open.**

@@ -13,6 +13,7 @@
 **Tests.** `LostClaim.IsHeldAfterNearly8Seconds*`, and `FarReaders.HaveTheirGrace*`, which replaces a test that asserted the lost run.
 
 **Cost.** A client finds a dead single server a second later. Nearby writers wait a round trip for a distant reader, 31 ms in the simulator, so T17 may be missed again. It was not measured.
+A grace is just such a wait, so both cannot hold. The old test's demand is the expected failure `Known.OT4*`.
 
 **Why OT1 is open.** Either each such read asks the server first, or each write calls back every cache of its page. The first ends reads from the cache, and the second is what retention exists to limit.
 

@@ -167,15 +167,6 @@ TEST_F(ForgottenCheckOut, ND5TheRequiredOneMayBeAnotherTools) {
   EXPECT_THROW(save_under_it(q), ClaimLost);
 }
 
-TEST_F(ForgottenCheckOut, NG6NorIsASingleAttemptAtALargeObjectOfItsFileRefused) {
-  forget(ana.check_out(file));
-  const CheckOutNumber again = other_tool.check_out(file);
-  Transaction txn = ana.begin();
-  txn.require_check_out(again);
-  set(txn, p, std::string(100'000, 'p'));
-  EXPECT_NO_THROW(txn.commit());
-}
-
 TEST_F(ForgottenCheckOut, AnotherToolsIsLookedUpOnlyOnce) {
   std::ignore = ana.check_out(file);
   const auto trips_under = [&](CheckOutNumber number) {

@@ -115,7 +115,7 @@ TEST_F(FarReaders, HaveTheirGraceInTheirFirstRun) {
     ++runs;
     set(txn, r, get(txn, p));
   };
-  write_during([&] { far.update(copy_p); });
+  EXPECT_LT(write_during([&] { far.update(copy_p); }), 40ms + moment);  // The far round trip.
   EXPECT_EQ(runs, 1);
   EXPECT_EQ(truth(r), "0");
 }

@@ -26,7 +26,6 @@ class TakenCheckOuts {
     std::vector<TransactionId> check_ins;  // Likewise, each that would have ended it.
     bool told = false;                     // It has caused ClaimLost.
     bool lost = false;                     // It has ended, and the server knows of no check-in.
-    bool repeated = false;  // A save has required another check-out of one of its files.
 
     [[nodiscard]] bool has_ended() const {
       return lost || !renewed.objects.empty() || !renewed.files.empty();

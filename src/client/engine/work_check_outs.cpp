@@ -40,25 +40,24 @@ TakenCheckOuts::Cover Work::unvouched(Lock& lock, std::span<const Redo> parts) {
   if (!std::ranges::all_of(required, std::bind_front(&TakenCheckOuts::cover_of, &taken))) {
     taken.keep(client_.insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{}), required);
   }
-  TakenCheckOuts::Cover whole_files;
+  HashSet<FileId> files;
+  bool any_own_file = false;
   for (const CheckOutNumber number : required) {
     const TakenCheckOuts::Cover* cover = taken.cover_of(number);
     if (cover == nullptr) continue;
-    whole_files.files.insert(cover->files.begin(), cover->files.end());
+    files.insert(cover->files.begin(), cover->files.end());
+    any_own_file = any_own_file || (!cover->files.empty() && taken.find(number) != nullptr);
     for (auto& [page, objects] : written.objects) {
       if (const auto* named = find_in(cover->objects, page)) objects = objects.without(*named);
     }
   }
   // To learn a page's file may take a round trip.
-  bool may_refuse = false;
-  for (auto* one : not_required()) {
-    one->repeated = one->repeated || TakenCheckOuts::overlap(one->cover, whole_files);
-    may_refuse =
-        may_refuse || one->lost || one->repeated || TakenCheckOuts::overlap(one->cover, written);
-  }
-  if (may_refuse && !whole_files.files.empty()) {
+  const auto may_refuse = [&](const auto* one) {
+    return one->lost || (any_own_file && TakenCheckOuts::overlap(one->cover, written));
+  };
+  if (!files.empty() && std::ranges::any_of(not_required(), may_refuse)) {
     for (auto& [page, objects] : written.objects) {
-      if (whole_files.files.contains(client_.file_of(lock, page))) objects = {};
+      if (files.contains(client_.file_of(lock, page))) objects = {};
     }
   }
   erase_if(written.objects, [](const auto& page) { return page.second.empty(); });
@@ -79,13 +78,12 @@ void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
     if (!near->lost && !requires_check_out(near->number)) numbers.push_back(near->number);
   }
   std::ranges::sort(numbers);
-  // These may well have ended, so the server is asked only about those that do cover a write.
+  // These are known to have ended, so the server is asked only about those that do cover a write.
   std::erase_if(numbers, [&](CheckOutNumber number) {
     client_mutex.assume_held();
     const auto* one = taken.find(number);
     if (one == nullptr) return true;
-    return (one->has_ended() || one->repeated) &&
-           !client_.covered(lock, TakenCheckOuts::Taken(*one), written.objects);
+    return one->has_ended() && !client_.covered(lock, TakenCheckOuts::Taken(*one), written.objects);
   });
   if (numbers.size() > protocol::CheckOutTerms::most_relied_on) {
     throw LimitExceeded(
