@@ -17,9 +17,9 @@ bool may_have_archive(const Folder& folder) {
 }
 
 // Whoever next uses the archive reports a failure.
-void try_to_mark(std::function<void()> write) {
+void try_to_mark(std::function<void()> write, Duration patience = std::chrono::seconds(2)) {
   const net::Errand<> marking("strake-mark", std::move(write));
-  std::ignore = marking.ends_within(std::chrono::seconds(2));
+  std::ignore = marking.ends_within(patience);
 }
 
 // The folder is about to forget that archive, so this cannot wait for the next commit.
@@ -46,6 +46,14 @@ void note_archive(const Folder& folder, const std::filesystem::path& archive,
   } catch (const DiskError& error) {
     spdlog::warn("commands that change accounts are not told of the archive: {}", error.what());
   }
+}
+
+void pass_archive_over(const std::filesystem::path& passed, const std::filesystem::path& used,
+                       std::uint64_t history) {
+  const std::string name = history_folder_name(history);
+  if (passed == absolute(used)) return;
+  try_to_mark(std::bind_front(mark_as_left, passed / name, used / name),
+              std::chrono::milliseconds(100));
 }
 
 bool surely_has_archive(const Folder& folder) {

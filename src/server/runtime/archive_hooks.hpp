@@ -14,6 +14,10 @@ using OnUnarchived = std::function<void(const std::string& why)>;
 // For a server that is given an archive: tells commands and later starts of it.
 void note_archive(const Folder& folder, const std::filesystem::path& archive,
                   std::uint64_t history);
+// For a primary that is about to serve: tells another member's archive that it will lack what
+// follows, unless that is the one `used`. It waits only for a moment.
+void pass_archive_over(const std::filesystem::path& passed, const std::filesystem::path& used,
+                       std::uint64_t history);
 [[nodiscard]] bool surely_has_archive(const Folder& folder);
 // The problem of a server that was not given the archive which its folder has.
 [[nodiscard]] std::optional<std::string> lack_of_archive(ArchiveGate& gate, const Folder& folder);

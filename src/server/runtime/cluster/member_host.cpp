@@ -221,7 +221,7 @@ void MemberHost::open_store(AsMember how) {
 
 void MemberHost::start_serving() {
   serving_ = true;
-  store_.start_serving(others_archive_);
+  store_.start_serving(others_archives_);
 }
 
 void MemberHost::on_lost_commit(const std::string& reason) {
@@ -248,7 +248,7 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
   } else if (const auto* holders = std::get_if<std::vector<KeyHolder>>(&post)) {
     background_jobs_.post([this, theirs = *holders] { key_holders_.add(theirs); });
   } else if (const auto* archive = std::get_if<ArchivePath>(&post)) {
-    others_archive_ = archive->path;
+    others_archives_[from] = archive->path;
   } else {
     heard_of_archive_ = LeaseClock::now();
     background_jobs_.post(

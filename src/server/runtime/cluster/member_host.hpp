@@ -133,7 +133,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   bool serving_ = false;                   // With the store as last opened.
   std::map<cluster::Name, Heard> heard_;
   std::optional<std::string> lost_commit_;  // Found since the store was opened.
-  std::optional<std::filesystem::path> others_archive_;
+  OthersArchives others_archives_;
   ArchiveLookout lookout_;
   bool vouch_deferred_ = false;
   bool unreachable_ = false;

@@ -59,15 +59,17 @@ MemberStore::MemberStore(const MemberResources& resources, AsMember how,
                                             resources.alarm);
 }
 
-void MemberStore::serve(PrimaryLease& primary_lease,
-                        const std::optional<std::filesystem::path>& others_archive) {
+void MemberStore::serve(PrimaryLease& primary_lease, const OthersArchives& others) {
   if (resources_.options.archive) {
     archiving_ = std::make_shared<Archiving>(resources_, store_, primary_lease, server_health_);
     if (archiving_->alarm.sounded()) return;
   }
-  mark_what_archive_lacks(server_health_->archive(),
-                          archiving_ ? resources_.options.archive : others_archive,
-                          resources_.folder, store_);
+  std::optional<std::filesystem::path> marked = resources_.options.archive;
+  for (const auto& [member, archive] : others) {
+    if (!marked) marked = archive;
+    pass_archive_over(archive, *marked, store_.history());
+  }
+  mark_what_archive_lacks(server_health_->archive(), marked, resources_.folder, store_);
   core::Settings settings = core_settings(resources_.folder.keys(), resources_.options.store);
   settings.old_leases_ended = true;
   service_ = std::make_unique<ServiceHost>(

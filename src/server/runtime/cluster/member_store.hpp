@@ -1,4 +1,6 @@
 #pragma once
+#include <map>
+
 #include "runtime/account_service.hpp"
 #include "runtime/archiver.hpp"
 #include "runtime/serve.hpp"
@@ -15,6 +17,9 @@ struct MemberResources {
   Workers& workers;
   Alarm& alarm;
 };
+
+// Where the other members were told to archive, by their names.
+using OthersArchives = std::map<std::string, std::filesystem::path>;
 
 // One opening of a member's store, with its threads. It begins as a standby's, and may come to be
 // served, once.
@@ -33,8 +38,7 @@ class MemberStore {
   void wake_writer() { flush_wanted_.raise(); }
   void wake_indexer() { threads_->wake_indexer(); }
 
-  void serve(PrimaryLease& primary_lease,
-             const std::optional<std::filesystem::path>& others_archive);
+  void serve(PrimaryLease& primary_lease, const OthersArchives& others);
   // Both are null until then.
   [[nodiscard]] ServiceHost* service() const { return served_by_; }
   [[nodiscard]] AccountService* account_service() const { return account_service_.get(); }

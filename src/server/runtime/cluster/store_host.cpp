@@ -85,9 +85,9 @@ void StoreHost::close() {
   });
 }
 
-void StoreHost::start_serving(const std::optional<std::filesystem::path>& others_archive) {
-  in_turn([this, others_archive] {
-    opened()->serve(owner_, others_archive);
+void StoreHost::start_serving(const OthersArchives& others) {
+  in_turn([this, others] {
+    opened()->serve(owner_, others);
     routing_.visit([this](Routing::State& route) {
       route.host = opened()->service();
       route.account_service = opened()->account_service();

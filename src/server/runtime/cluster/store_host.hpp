@@ -27,7 +27,7 @@ class StoreHost {
   void close();
   void wake_writer() { opened()->wake_writer(); }
   void wake_indexer() { opened()->wake_indexer(); }
-  void start_serving(const std::optional<std::filesystem::path>& others_archive);
+  void start_serving(const OthersArchives& others);
   void resume_serving();
   void warn_clients(const cluster::Address& heir);
   void stop_serving(const std::optional<cluster::Address>& successor);
