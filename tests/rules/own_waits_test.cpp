@@ -87,6 +87,29 @@ TEST_F(OwnWaits, T17AFarReaderFinishesAndHoldsUpNoNearOne) {
   writer.get();
 }
 
+TEST_F(OwnWaits, OF4ALargeRerunTakesNoRoundTripForLeaveToSend) {
+  Database far = connect_from_afar();
+  std::vector<ObjectId> ids(40);
+  const std::string text(30'000, 'x');
+  far.update([&](Transaction& txn) {
+    for (ObjectId& id : ids) id = txn.create(file, bytes_of(text));
+  });
+  const auto time_commit = [&](int losses) {
+    Duration began{};
+    far.update([&](Transaction& txn) {
+      std::ignore = get(txn, q);
+      if (losses-- > 0) b.increment(q);
+      for (const ObjectId id : ids) txn.write(id, bytes_of(text));
+      set(txn, q, "0");
+      began = now();
+    });
+    return now() - began;
+  };
+  time_commit(0);
+  const Duration first = time_commit(0);
+  EXPECT_LT(time_commit(1), first - 10ms);
+}
+
 // A far update reads p, on a page that keeps changing, and a near one writes p meanwhile.
 class FarReaders : public OwnWaits {
  protected:

@@ -36,8 +36,9 @@ bool changes_nothing(const protocol::Commit& commit) {
 }  // namespace
 
 void Work::send_parts(Lock& lock, std::span<const Redo> parts) {
-  // A crowd of large commits then waits for its turns here, and not in the server's memory.
-  if (parts.size() >= parts_in_flight) {
+  // A crowd of large commits then waits for its turns here, and not in the server's memory. A
+  // rerun may need that round trip to end within its grace.
+  if (parts.size() >= parts_in_flight && participant_.footprint().begin.retries == 0) {
     const auto leave = participant_.ask(protocol::CommitPart{participant_.footprint().key, {}});
     std::ignore = expect<protocol::Done>(participant_.await(lock, *leave));
   }
