@@ -20,7 +20,7 @@ A file whose name is lost gets a stand-in. A damaged branch still keeps sound ke
 If it was damaged at a start, all saves failed, since any object might be checked out.
 
 **Fix.** Each start and checkpoint copies the page's image to `state/check-outs`, if it has changed. A read that fails takes that copy, and the page is stored anew.
-The copy names its commit and history, so an old or torn one is ignored, and it needs no reserved room. If both are lost, saves are refused as before.
+The copy names its commit, so an old or torn one is ignored, and it needs no reserved room. If both are lost, saves are refused as before.
 
 **Rejected.** A second page, which one fold would put into the same sector. Letting only saves to new files pass, which helps nobody.
 

@@ -3,7 +3,7 @@
 import unittest
 
 import strake
-from harness import HANG_TIME, Server, make_objects, replace_stored, succeed, within, write
+from harness import HANG_TIME, Server, cli, make_objects, replace_stored, succeed, within, write
 from operating import stop_with_pages_stored
 
 
@@ -37,3 +37,12 @@ def test_saves_go_on_and_the_page_is_mended():
     images = server.folder / "pages/images"
     assert within(HANG_TIME, lambda: b"new piping" in images.read_bytes())
     succeed(server.cli("backup", "backup"))
+
+
+def test_so_they_do_in_a_new_history():
+    server, parts, free = stop_with_damage()
+    succeed(cli("adopt", server.folder, "--new-history"))
+    server.start()
+    db = server.connect()
+    write(db, free, b"1")
+    unittest.TestCase().assertRaises(strake.Claimed, write, db, parts[0], b"1")

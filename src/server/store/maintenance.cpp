@@ -456,8 +456,11 @@ void Maintenance::copy_check_outs() {
   const auto recipe = index.recipe(base.id, base.commit, Use::no);
   const auto images = recipe ? contents_.builder.build({*recipe}, Retry::no) : std::vector<Image>();
   if (images.empty() || !images.front().page.whole()) return;
-  if (contents_.second_copy.read(base) || contents_.second_copy.write(images.front()))
-    check_outs_copied_ = base.commit;
+  // A history that was given up may have left another image under the same commit.
+  const auto copy = contents_.second_copy.read(base);
+  const bool same =
+      copy && std::ranges::equal(copy->encoded().bytes(), images.front().page.encoded().bytes());
+  if (same || contents_.second_copy.write(images.front())) check_outs_copied_ = base.commit;
 }
 
 Progress Maintenance::checkpoint(bool eager) {

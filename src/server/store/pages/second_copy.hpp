@@ -8,8 +8,7 @@ namespace strake::storage {
 // read, and one at a time may write.
 class SecondCopy {
  public:
-  SecondCopy(Disk& disk, const Identity& identity)
-      : disk_(disk), seed_(identity.salt ^ identity.history) {}
+  SecondCopy(Disk& disk, const Identity& identity) : disk_(disk), seed_(identity.salt) {}
 
   [[nodiscard]] std::optional<Page> read(const ImageAddress& address) const;
   // Says whether there was room.
