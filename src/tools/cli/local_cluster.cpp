@@ -194,9 +194,7 @@ class Starter {
   void make_member(const Server& server) {
     server.daemon.await_end(0s);
     const Folder other(member_within(top_));
-    const MemberFile file = MemberFile::read(other.directory());
-    const server::Invitation invitation{other.keys(), file,
-                                        Descent::of(other.directory(), file.membership.history)};
+    const auto invitation = server::Invitation::from(other, MemberFile::read(other.directory()));
     const cluster::Address self = member_at(server.number, server.address(port_));
     if (std::ranges::count(invitation.sender.membership.members, self) > 0) {
       return furnish(server.folder, invitation, self, /*emptied=*/true);

@@ -366,6 +366,7 @@ void furnish(const fs::path& folder, const server::Invitation& invitation,
   const Directory directory(folder);
   file.write(directory);
   invitation.descent.write(directory);
+  if (invitation.archive_before.place != 0) invitation.archive_before.write(directory);
   Folder::complete(directory, invitation.keys);
 }
 

@@ -37,8 +37,7 @@ void MemberHost::attend(const Greeting& greeting, const MemberPort::Reply& reply
   note_lack_of_archive(overview.own_problems);
   if (std::holds_alternative<AskInvitation>(greeting.request)) {
     if (!greeting.account.empty()) key_holders_.add({as_key_holder(greeting.account)});
-    overview.invitation = {resources_.folder.keys(), file(),
-                           Descent::of(resources_.folder.directory(), file().membership.history)};
+    overview.invitation = Invitation::from(resources_.folder, file());
   }
   const bool by_holder = std::holds_alternative<Vouch>(greeting.request) && has_keys(greeting);
   post([this, overview, request = greeting.request, by_holder, reply](Time now) mutable {

@@ -3,6 +3,7 @@
 
 #include "archive/state.hpp"
 #include "cluster/messages.hpp"
+#include "folder/folder.hpp"
 #include "folder/generation.hpp"
 #include "folder/member_file.hpp"
 #include "protocol/failure.hpp"
@@ -90,6 +91,12 @@ struct Invitation {
   Keys keys;
   MemberFile sender;
   Descent descent;
+  ArchiveBefore archive_before;
+
+  [[nodiscard]] static Invitation from(const Folder& folder, const MemberFile& file) {
+    return {folder.keys(), file, Descent::of(folder.directory(), file.membership.history),
+            ArchiveBefore::read(folder.directory())};
+  }
 };
 
 struct Overview {

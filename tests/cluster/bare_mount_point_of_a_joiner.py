@@ -1,0 +1,22 @@
+"""An empty mount point does not pass for the archive of a restored database's cluster."""
+
+from pathlib import Path
+
+from machines import Cluster
+
+from harness import cli, succeed, within
+from operating import archived
+
+
+def test_after_a_switchover():
+    archived().stop()
+    cluster = Cluster()
+    succeed(cli("restore", "backup", cluster.machines[0].folder))
+    Path("archive").rename("away")
+    Path("archive").mkdir()
+    cluster.form("--archive", Path("archive").resolve())
+    cluster.await_problem("mounted")
+    cluster.switch_over()
+    cluster.put("part", "confirmed")
+    succeed(cluster.cli("backup", "second"))
+    assert not within(5, lambda: not cluster.status()["problems"]), "it reports good health"
