@@ -5,12 +5,11 @@
 
 #include "base/containers.hpp"
 #include "files/private_file.hpp"
+#include "folder/member_file.hpp"
 #include "net/crypto.hpp"
 
 namespace strake::server {
 namespace {
-
-constexpr const char* holders_file = "key-holders";
 
 struct StoredHolders {
   std::string keys_id;
@@ -22,8 +21,8 @@ struct StoredHolders {
 KeyHolders::KeyHolders(Directory folder, const Keys& keys)
     : folder_(std::move(folder)), keys_id_(net::derive_secret(keys.accounts, "key holders")) {
   try {
-    if (!folder_.contains(holders_file)) return;
-    auto stored = decode<StoredHolders>(bytes_of(read_needed_file(folder_, holders_file)));
+    if (!folder_.contains(key_holders_file)) return;
+    auto stored = decode<StoredHolders>(bytes_of(read_needed_file(folder_, key_holders_file)));
     if (stored.keys_id == keys_id_) all_ = std::move(stored.all);
     saved_ = all_.size();
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the other members have them.
@@ -37,7 +36,8 @@ std::vector<KeyHolder> KeyHolders::add(const std::vector<KeyHolder>& holders) {
   }
   try {
     if (saved_ < all_.size()) {
-      replace_file(folder_, holders_file, text_of(encode(StoredHolders{keys_id_, all_}).bytes()));
+      replace_file(folder_, key_holders_file,
+                   text_of(encode(StoredHolders{keys_id_, all_}).bytes()));
     }
     saved_ = all_.size();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next call tries again.
