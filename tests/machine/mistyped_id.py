@@ -1,7 +1,7 @@
 """The outcome of an id never changes, even if the id has a wrong digit."""
 
 import strake
-from harness import Server, make_objects
+from harness import Server, make_objects, write
 
 
 def test_one_digit():
@@ -19,3 +19,14 @@ def test_one_digit():
     before = ask()
     db.update(lambda tx: tx.write(part, b"new"), id=real)
     assert (after := ask()) == before, f"it was {before}, and is now {after}"
+
+
+def test_in_its_session():
+    server = Server()
+    [part] = make_objects(server.connect())
+    ana, ben = server.connect(), server.connect()
+    history, epoch, session, sequence = ana.new_transaction_id().split("-")
+    wrong = f"{history}-{epoch}-{int(session, 16) + 1:x}-{sequence}"
+    before = ana.outcome(wrong).outcome
+    write(ben, part, b"new")
+    assert (after := ana.outcome(wrong).outcome) == before, f"it was {before}, and is now {after}"

@@ -33,14 +33,14 @@ TEST(StoreLedger, KC9RandomBitsTakeNoRoomButAreFoundWhereTheyWereKept) {
   storage::Ledger ledger(disk, 1);
   std::mt19937_64 random(1);
   for (CommitNumber commit = 1; commit <= 100; ++commit) {
-    const std::uint64_t sequence = sequences::draw(commit, random());
+    const std::uint64_t sequence = sequences::draw(1, commit, random());
     EXPECT_EQ(ledger.verdict({1, 1, 1, sequence}).outcome, Outcome::aborted);
     ledger.add(storage::Receipt{.session = {1, 1}, .sequence = sequence, .commit = commit});
     EXPECT_EQ(ledger.verdict({1, 1, 1, sequence}).commit, commit);
   }
   EXPECT_EQ(ledger.sessions_after({}).at(0).verdicts.ranges.size(), 1);
 
-  const std::uint64_t whole = sequences::draw(1, random());
+  const std::uint64_t whole = sequences::draw(2, 1, random());
   ledger.restore({{1, 2}, {{{whole, whole}}, 101, 101}});
   EXPECT_EQ(ledger.verdict({1, 1, 2, whole}).outcome, Outcome::committed);
 }
@@ -48,10 +48,10 @@ TEST(StoreLedger, KC9RandomBitsTakeNoRoomButAreFoundWhereTheyWereKept) {
 TEST(StoreLedger, ND6NoWrongDigitGivesANearbyCount) {
   std::mt19937_64 random(1);
   for (std::uint64_t count = 1; count < 1U << 31; count += count / 8 + 1) {
-    const std::uint64_t real = sequences::draw(count, random());
+    const std::uint64_t real = sequences::draw(1, count, random());
     for (unsigned shift = 0; shift < 64; shift += 4) {
       for (std::uint64_t error = 1; error < 16; ++error) {
-        ASSERT_GT(sequences::ordinal(real ^ (error << shift)) - sequences::drawn, 1U << 31);
+        ASSERT_GT(sequences::ordinal(1, real ^ (error << shift)) - sequences::drawn, 1U << 31);
       }
     }
   }

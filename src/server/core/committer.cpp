@@ -343,7 +343,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   Session& session = *sessions_.find(transaction.session);
   const std::uint64_t sequence = transaction.commit_id.sequence;
   std::optional<Failure> failure;
-  if (boost::icl::contains(session.logged, sequences::ordinal(sequence))) {
+  if (boost::icl::contains(session.logged, sequences::ordinal(session.id, sequence))) {
     failure = {Cause::misuse, "that transaction id has already committed; take a new one"};
   } else if (session.fenced.contains(sequence)) {
     failure = settled_as_aborted();
@@ -378,7 +378,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   transactions_.locks().certify(transaction);
   transaction.phase = Phase::logged;
   transaction.timeline.enter(Timeline::Stage::log, now);
-  session.logged.add(sequences::ordinal(sequence));
+  session.logged.add(sequences::ordinal(session.id, sequence));
   check_outs_.on_logged(transaction, last_commit_ + 1);
   append(transaction, 0);
   return true;

@@ -393,7 +393,7 @@ class Dispatcher : private Exchange {
     }
     Session* owner = core.sessions.find(id.session);
     if (owner == nullptr || !owner->open ||
-        boost::icl::contains(owner->logged, sequences::ordinal(id.sequence)))
+        boost::icl::contains(owner->logged, sequences::ordinal(id.session, id.sequence)))
       return std::nullopt;
     if (!owner->fenced.contains(id.sequence) && !charge_for_fence(*owner)) {
       return Failure{Cause::unavailable,

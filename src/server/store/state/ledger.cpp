@@ -35,7 +35,7 @@ Ledger::Ledger(Disk& disk, std::uint64_t salt)
 void Ledger::add(const Receipt& receipt) {
   const MutexLock lock(mutex_);
   SessionVerdicts& verdicts = sessions_[receipt.session];
-  const std::uint64_t ordinal = sequences::ordinal(receipt.sequence);
+  const std::uint64_t ordinal = sequences::ordinal(receipt.session.session, receipt.sequence);
   SessionVerdicts block{packed_.block_for(receipt.session, ordinal)};
   SessionVerdicts& home = block.ranges.empty() ? verdicts : block;
   ranges_ -= home.ranges.size();
@@ -96,7 +96,7 @@ Verdict Ledger::verdict(const TransactionId& id) {
   if (found == sessions_.end()) return {Outcome::aborted};
   bool committed = false;
   // Release 0.3.0 kept the random bits too.
-  for (const std::uint64_t kept : {sequences::ordinal(id.sequence), id.sequence}) {
+  for (const std::uint64_t kept : {sequences::ordinal(id.session, id.sequence), id.sequence}) {
     committed = committed || found->second.contains(kept) ||
                 SessionVerdicts{packed_.block_for(key, kept)}.contains(kept);
   }
