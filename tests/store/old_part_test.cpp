@@ -86,21 +86,6 @@ TEST_F(StoreOldPart, LA4PagesFromBeforeAnUpgradeAreOldToo) {
   expect_refusal();
 }
 
-TEST_F(StoreOldPart, NE4OldPagesThatLackNothingKeepTheirHistory) {
-  work(30);
-  const auto snapshot = rig.disk.clone();
-  ASSERT_EQ(rig.store->checkpoint(), Admission::granted);
-  rig.store.reset();
-  rig.disk.roll_back("pages", *snapshot);
-  expect_refusal();
-  Store::adopt(rig.disk, {});
-  rig.restart();
-  rig.commit(rig.random_transaction());
-  rig.store.reset();
-  for (const char* part : {"state", "log"}) rig.disk.roll_back(part, *snapshot);
-  EXPECT_THAT([&] { Store::adopt(rig.disk, {}); }, refuses());
-}
-
 TEST_F(StoreOldPart, ME9SoArePagesThatWereOldAlreadyAtTheUpgrade) {
   work(300);
   work_and_roll_back({"pages"});

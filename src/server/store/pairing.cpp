@@ -22,7 +22,7 @@ struct Half {
   [[nodiscard]] bool exists() const { return number != 0; }
 };
 
-// There are several if another folder was written over this one, and never none. Newest first.
+// There are several if another folder was written over this one, and never none.
 std::vector<Half> halves_in(Disk& disk, const std::string& part) {
   std::vector<Half> halves;
   for (const std::string& name : disk.list(part)) {
@@ -34,7 +34,6 @@ std::vector<Half> halves_in(Disk& disk, const std::string& part) {
     if (name == half.name()) halves.push_back(half);
   }
   if (halves.empty()) halves.push_back({part});
-  std::ranges::sort(halves, std::greater(), &Half::number);
   return halves;
 }
 
@@ -61,17 +60,6 @@ bool is_paired(Disk& disk) {
   return halves_in(disk, state_folder).size() == 1 && were_copied_together(disk);
 }
 
-bool only_pages_may_be_old(Disk& disk) {
-  const std::vector<Half> state = halves_in(disk, state_folder);
-  const std::vector<Half> pages = halves_in(disk, PageFile::folder);
-  return state.size() <= pages.size() && state.front().number >= pages.front().number &&
-         !were_copied_together(disk);
-}
-
-bool is_pair_file(const std::string& name) {
-  return name.starts_with(Half{name.substr(0, name.find('/'))}.prefix());
-}
-
 bool was_ever_paired(Disk& disk) { return halves_in(disk, state_folder).front().exists(); }
 
 void require_paired(Disk& disk, bool member) {
@@ -95,8 +83,7 @@ void report_old_volume(const Disk& disk, bool member) {
 void renew_pair(Disk& disk) {
   const Half state = halves_in(disk, state_folder).front();
   const Half pages = halves_in(disk, PageFile::folder).front();
-  const std::uint64_t count = (std::max(state.number, pages.number) >> 32) + 1;
-  const std::uint64_t number = (count << 32) | static_cast<std::uint32_t>(disk.random()) | 1;
+  const std::uint64_t number = disk.random() | 1;
   const Half either{pages.part, number, state.number};
   if (replace_half(disk, pages, either) && replace_half(disk, state, {state.part, number, number}))
     replace_half(disk, either, {pages.part, number, number});
@@ -109,8 +96,9 @@ void confirm_pair(Disk& disk) {
 
 void pair_anew(Disk& disk) {
   for (const char* part : {PageFile::folder, state_folder}) {
-    const std::vector<Half> halves = halves_in(disk, part);
-    for (const Half& older : std::span(halves).subspan(1)) disk.remove(older.name());
+    for (const Half& half : halves_in(disk, part)) {
+      if (half.exists()) disk.remove(half.name());
+    }
   }
   confirm_pair(disk);
 }

@@ -2,9 +2,8 @@
 #include "store/disk.hpp"
 
 // Ties `pages` to the checkpoint in `state`, since either may be a volume that comes back as it
-// once was. Each holds an empty file whose name has two numbers, and the two are a pair if
-// `pages` has the number that `state` has. A missing file counts as zeros. Numbers rise, and
-// their low halves are random.
+// once was. Each holds an empty file whose name has two random numbers, and the two are a pair if
+// `pages` has the number that `state` has. A missing file counts as zeros.
 //
 // 1. Once the page file is forced for a checkpoint, `pages` takes a new number beside the present
 //    one. Then `state` takes it, and only then is the root written. So no earlier `pages` fits.
@@ -14,9 +13,6 @@ namespace strake::storage {
 // Whether they are a pair, or one pair that was written over another.
 [[nodiscard]] bool were_copied_together(Disk& disk);
 [[nodiscard]] bool is_paired(Disk& disk);
-// Whether they were not, but `state` is the later. Then nothing is lost if every page can be read.
-[[nodiscard]] bool only_pages_may_be_old(Disk& disk);
-[[nodiscard]] bool is_pair_file(const std::string& name);
 // Throws Corrupt if not. The error says what to do, unless it is for a member of a cluster.
 void require_paired(Disk& disk, bool member);
 void require_copied_together(Disk& disk, bool member);

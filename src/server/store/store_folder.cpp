@@ -29,15 +29,6 @@ struct ClosedStore {
   Checkpoints checkpoints{disk, root, contents.index, contents.file, contents.ledger};
 };
 
-void require_nothing_old(Disk& disk) {
-  if (!only_pages_may_be_old(disk)) return require_copied_together(disk, /*member=*/false);
-  try {
-    ClosedStore(disk).verify([](auto /*done*/, auto /*all*/) {}, 1);
-  } catch (const Corrupt&) {
-    report_old_volume(disk, /*member=*/false);
-  }
-}
-
 // An old page file may be shorter than the checkpoint's.
 void lengthen_page_file(Disk& disk) {
   ClosedStore store(disk);
@@ -103,7 +94,7 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
   require_adoptable(disk);
   const Root found = read_root(disk);
   const bool paired = is_paired(disk);
-  if (!new_history) require_nothing_old(disk);
+  if (!new_history) require_copied_together(disk, /*member=*/false);
   if (!were_copied_together(disk)) lengthen_page_file(disk);
   // Whatever copied the files may have left them in memory.
   for (const char* folder : store_folders) {
@@ -143,7 +134,7 @@ LogOutline outline_of_log(Disk& disk) {
 CommitNumber Store::verify(Disk& disk, const OnProgress& progress, std::size_t threads) {
   ClosedStore store(disk);
   // A copy has yet to be adopted, which leaves it one pair.
-  store.root.member ? require_copied_together(disk, /*member=*/true) : require_nothing_old(disk);
+  require_copied_together(disk, store.root.member);
   if (is_original(disk, store.root.parts_marked)) require_paired(disk, store.root.member);
   return store.verify(progress, threads);
 }

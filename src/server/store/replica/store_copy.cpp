@@ -47,7 +47,6 @@ void CopySink::clear() {
     std::vector<std::string> names = disk_.list(folder);
     std::erase_if(names, std::not_fn(belongs_to_store));
     std::erase_if(names, [](const std::string& name) { return name.ends_with("/root-of-copy"); });
-    std::erase_if(names, is_pair_file);  // Their numbers must go on rising.
     for (const std::string& name : names) disk_.remove(name);
     if (!names.empty()) disk_.force_folder(folder);
   }
@@ -86,7 +85,7 @@ bool CopySink::finish(Bytes encoded_root) {
   }
   root.parts_marked = true;
   if (!mark_parts(disk_)) return false;  // That forces each folder.
-  pair_anew(disk_);
+  renew_pair(disk_);
 
   auto file = disk_.open(unfinished_root);
   if (!file) file = disk_.create(unfinished_root);

@@ -6,11 +6,12 @@ from harness import Server, attempt, cli, succeed
 from operating import put, stop_with_pages_stored
 
 
-def test_whose_first_pass_met_a_checkpoint():
+def test_whose_first_pass_met_a_checkpoint(trigger=True):
     server = Server(folder=Path("db"))
     put(server, "confirmed")
     Path("copy").mkdir(mode=0o700)
-    succeed(attempt("cp", "-aL", "db/log", "db/pages", "copy"))
+    if trigger:
+        succeed(attempt("cp", "-aL", "db/log", "db/pages", "copy"))
     stop_with_pages_stored(server)
     succeed(attempt("cp", "-aL", "db/.", "copy"))
     adopted = cli("adopt", "copy", "--current")
