@@ -4,28 +4,46 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import HANG_TIME, Fault, Server, attempt, cli, succeed, within
+from harness import HANG_TIME, Fault, Server, attempt, cli, skip_without, succeed, within
 
 
-def test_a_folder_that_was_moved_before_its_first_start_leaves_that_to_the_original():
-    cluster = Cluster()
-    first = cluster.machines[0]
-    first.enter("init")
+def expect_no_service_elsewhere(cluster, first):
     member = (first.folder / "member").read_bytes()
     grants = Path("/dev/shm").glob("strake-first-start-*")
     [grant] = [one for one in grants if one.name.split("-")[-1].encode() in member]
     elsewhere = grant.rename(f"{grant}.elsewhere")  # The new machine has none.
-    original = first.folder.rename("original")
-    succeed(attempt("cp", "-a", original, first.folder))
-    succeed(cli("adopt", first.folder, "--current"))
     first.start()
     elsewhere.rename(grant)
     cluster.url = succeed(cli("url", first.folder))
     assert "never been served" in cluster.cli("cluster", "vouch").stderr
     assert cluster.refuses_to_serve()
     first.stop()
+
+
+def test_a_folder_that_was_moved_before_its_first_start_leaves_that_to_the_original():
+    cluster = Cluster()
+    first = cluster.machines[0]
+    first.enter("init")
+    original = first.folder.rename("original")
+    succeed(attempt("cp", "-a", original, first.folder))
+    succeed(cli("adopt", first.folder, "--current"))
+    expect_no_service_elsewhere(cluster, first)
     first.empty()
     original.rename(first.folder)
+    first.start()
+    cluster.put("part", "confirmed")
+
+
+def test_so_does_a_clone_of_its_volume_on_another_machine():
+    rename_host = 'hostname elsewhere; exec "$@"'
+    elsewhere = "unshare", "--uts", "sh", "-ec", rename_host, "boot"
+    skip_without(attempt(*elsewhere, "true").returncode == 0, "a host name of its own")
+    cluster = Cluster()
+    first = cluster.machines[0]
+    first.enter("init")
+    first.launcher = elsewhere
+    expect_no_service_elsewhere(cluster, first)
+    first.launcher = []
     first.start()
     cluster.put("part", "confirmed")
 
