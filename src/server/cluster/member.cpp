@@ -49,6 +49,8 @@ void Member::on_voter(const Voter& voter, Time now) {
   state_->advance(now);
 }
 
+void Member::on_unchecked_copy() { state_->keeper.on_unchecked_copy(); }
+
 void Member::on_opened(Store& store, Time now) {
   state_->on_opened(store);
   state_->advance(now);

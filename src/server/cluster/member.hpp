@@ -35,6 +35,8 @@ class Member {
   void on_register(const Founding& founding, const Registered& registered, Time now);
   void on_voter(const Voter& voter, Time now);
 
+  // Before its store is first opened: an earlier process took a copy, and did not finish its check.
+  void on_unchecked_copy();
   void on_opened(Store& store, Time now);
   // Throws the error again if no other member can mend it, as for a part shared with another
   // folder.

@@ -55,6 +55,7 @@ void StoreKeeper::release() {
   last_needed_ = copy_ ? 0 : replica.recorded_durable();
   last_forced_ = replica.log().progress().forced;
   replica.listen_for_damage(nullptr);
+  copied_ = open_->copy_check && !open_->copy_check->has_read_all();
   open_.reset();
   phase_ = Phase::to_close;
 }

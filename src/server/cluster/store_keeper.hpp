@@ -64,6 +64,7 @@ class StoreKeeper {
   [[nodiscard]] bool on_opened(Store& store);
   void on_no_store(const std::exception_ptr& error);
   void on_closed();
+  void on_unchecked_copy() { copied_ = true; }
   void on_copy_wanted(const Name& from, const CopyWanted& wanted, bool trusted, Time now);
   void on_copy(const Name& from, Copy copy, Time now);
 
@@ -102,7 +103,7 @@ class StoreKeeper {
   Time copy_began_;
   Time next_copy_ = Time::min();
   bool lacked_room_ = false;  // For the last copy.
-  bool copied_ = false;       // Since it was last open.
+  bool copied_ = false;       // And not checked, so its next opening must do that.
   // When it was last open:
   std::uint64_t last_needed_ = 0;
   LogPoint last_forced_;

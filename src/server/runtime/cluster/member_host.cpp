@@ -6,6 +6,7 @@
 
 #include "base/codec.hpp"
 #include "cluster/peers.hpp"
+#include "files/private_file.hpp"
 #include "folder/first_start.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
@@ -27,6 +28,7 @@ constexpr Duration longest_handover = 4s;
 constexpr Duration usual_takeover = 2s;
 constexpr Duration sharing_interval = 250ms;
 constexpr Duration archive_remembered_for = 60s;
+constexpr const char* unchecked_copy_file = "unchecked-copy";  // Empty.
 
 std::optional<CommitNumber> newest_commit_of(const cluster::Address& member,
                                              const cluster::Status& status) {
@@ -96,6 +98,8 @@ void MemberHost::start(std::string metrics_address) {
   const Directory& folder = resources_.folder.directory();
   first_start_ = take_first_start(folder, file_);
   granted_elsewhere_until_ = LeaseClock::now() + first_start_outstanding(folder, file_);
+  unchecked_copy_ = folder.contains(unchecked_copy_file);
+  if (unchecked_copy_) member_->on_unchecked_copy();
   quiet_until_ = LeaseClock::now() + usual_takeover;
   set_members(file_.membership.members);
   set_timer();
@@ -361,6 +365,7 @@ void MemberHost::look_round(Time now) {
   }
   cluster::Status status = status_at(now);
   consult_archive(status, now);
+  remember_copy(status);
   use_first_start(status, now);
   use_deferred_vouch(status, now);
   const auto in_sync = std::ranges::count_if(status.members, &cluster::MemberStatus::in_sync);
@@ -379,6 +384,22 @@ void MemberHost::look_round(Time now) {
   }
   const MutexLock lock(mutex_);
   status_ = std::move(status);
+}
+
+// From when it waits for a copy until it has checked that.
+void MemberHost::remember_copy(const cluster::Status& status) {
+  const auto own = std::ranges::find(status.members, self_, &cluster::MemberStatus::address);
+  if (own == status.members.end() || status.role == cluster::Role::recovering) return;
+  const bool unchecked = !has_open_store(status.role) || own->checks_copy;
+  if (std::exchange(unchecked_copy_, unchecked) == unchecked) return;
+  background_jobs_.post([&folder = resources_.folder, unchecked] {
+    try {
+      if (unchecked) return replace_file(folder.directory(), unchecked_copy_file, "");
+      folder.directory().remove(unchecked_copy_file);
+    } catch (const Error& error) {
+      spdlog::warn("{}", error.what());
+    }
+  });
 }
 
 void MemberHost::use_first_start(const cluster::Status& status, Time now) {

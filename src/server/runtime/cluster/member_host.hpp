@@ -71,6 +71,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void set_timer();
   [[nodiscard]] cluster::Status status_at(Time now);
   void look_round(Time now);
+  void remember_copy(const cluster::Status& status);
   void use_first_start(const cluster::Status& status, Time now);
   void consult_archive(const cluster::Status& status, Time now);
   void use_deferred_vouch(const cluster::Status& status, Time now);
@@ -136,6 +137,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   OthersArchives others_archives_;
   ArchiveLookout lookout_;
   bool vouch_deferred_ = false;
+  bool unchecked_copy_ = false;
   bool unreachable_ = false;
   std::string rejection_;
   std::string logged_obstacle_;
