@@ -9,3 +9,6 @@
 **Fix.** The invitation carries it.
 
 **Test.** `Cluster.bare_mount_point_of_a_joiner`.
+
+**Seen on the way.** The test first polled `cluster status`, which once showed no problem while threads were stalled and the archive was still stuck.
+By a reading, that command leaves out the own problems of a member that answers late, and does not say so. That is not fixed. The test now asks the primary.

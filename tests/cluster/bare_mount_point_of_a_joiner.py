@@ -19,4 +19,6 @@ def test_after_a_switchover():
     cluster.switch_over()
     cluster.put("part", "confirmed")
     succeed(cluster.cli("backup", "second"))
-    assert not within(5, lambda: not cluster.status()["problems"]), "it reports good health"
+    primary = cluster.primary()
+    assert not within(5, lambda: primary.fetch("/health") == "ok"), "it reports good health"
+    assert not list(Path("archive").iterdir()), "it archives onto the mount point"
