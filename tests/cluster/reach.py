@@ -155,6 +155,23 @@ def test_those_that_run_find_it_there_in_25_s():
         cluster.await_whole()
 
 
+def test_a_starved_member_finds_it_there_too():
+    def starve():
+        with caller.frozen():
+            time.sleep(0.13)
+
+    def is_found(status):
+        missed = f"{caller.name} cannot reach {target.name}" in str(status["problems"])
+        return status["primary"] and caller.name in status["in_sync"] and not missed
+
+    cluster, put_them_first = cluster_with_silent_addresses(32)
+    _, target, caller = cluster.machines
+    put_them_first()
+    harness.repeat(starve, pause=0.04)
+    time.sleep(10)  # For calls to the name's earlier address to stop counting.
+    cluster.await_status(is_found)
+
+
 def test_a_names_second_address_is_tried_if_the_first_is_silent():
     hosts = "".join(f"192.0.2.20{n} db{n}\n192.0.2.{n} db{n}\n" for n in "123")
     prefer_first = "precedence ::ffff:192.0.2.200/125 100\nprecedence ::/0 10\n"

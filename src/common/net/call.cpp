@@ -37,7 +37,15 @@ void Call::look_up() {
   if (!endpoints) return after(std::chrono::milliseconds(2), &Call::look_up);
   untried_.assign(endpoints->begin(), endpoints->end());
   head_start_ = std::min(longest_head_start, time_to_try_all / std::ssize(untried_));
-  try_next();
+  next_due_ = asio::steady_timer::clock_type::now();
+  try_those_due();
+}
+
+// Each has a time of its own, so the delays of a busy thread do not add up.
+void Call::try_those_due() {
+  const auto now = asio::steady_timer::clock_type::now();
+  for (; !untried_.empty() && next_due_ <= now; next_due_ += head_start_) try_next();
+  if (!untried_.empty()) after(next_due_ - now, &Call::try_those_due);
 }
 
 void Call::try_next() {
@@ -47,7 +55,6 @@ void Call::try_next() {
     if (const auto call = weak.lock(); call && call->outcome_) call->finish(socket, error);
   });
   untried_.pop_front();
-  after(head_start_, &Call::try_next);
 }
 
 void Call::finish(std::list<Socket>::iterator socket, boost::system::error_code error) {

@@ -28,6 +28,7 @@ class Call : public std::enable_shared_from_this<Call> {
  private:
   void after(Duration pause, void (Call::*step)());
   void look_up();
+  void try_those_due();
   void try_next();
   void finish(std::list<Socket>::iterator socket, boost::system::error_code error);
 
@@ -38,6 +39,7 @@ class Call : public std::enable_shared_from_this<Call> {
   std::list<asio::ip::tcp::endpoint> untried_;
   std::list<Socket> trying_;
   Duration head_start_{};
+  asio::steady_timer::time_point next_due_;
 };
 
 // The same, for a coroutine. Throws boost::system::system_error.
