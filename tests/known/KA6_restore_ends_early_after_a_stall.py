@@ -5,7 +5,7 @@ from operating import archived, expect_whole_or_warned, put
 
 
 def test_hung_disk():
-    fault = Fault("pause", "/archive/")
+    fault = Fault("freeze", "/archive/")
     server = archived(launcher=fault.launcher)
     fault.begin()
     put(server, "confirmed")

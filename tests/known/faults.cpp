@@ -55,7 +55,13 @@ void wait_out_a_stall(int file) {
   while (strikes("stall", file)) std::this_thread::sleep_for(20ms);
 }
 
+// Unlike a pause, it also holds up small writes that would only go to the system's cache.
+void wait_out_a_freeze(int file) {
+  while (strikes("freeze", file)) std::this_thread::sleep_for(20ms);
+}
+
 void wait_out_a_pause(int file) {
+  wait_out_a_freeze(file);
   while (strikes("pause", file)) std::this_thread::sleep_for(20ms);
 }
 
@@ -149,6 +155,11 @@ ssize_t pread(int file, void* into, size_t size, off_t offset) {
     return -1;
   }
   return real(pread, "pread")(file, into, size, offset);
+}
+
+ssize_t pwrite(int file, const void* from, size_t size, off_t offset) {
+  wait_out_a_freeze(file);
+  return real(pwrite, "pwrite")(file, from, size, offset);
 }
 
 ssize_t pwritev2(int file, const iovec* pieces, int count, off_t offset, int flags) {

@@ -9,7 +9,7 @@ def log_has(folder, value):
 
 
 def test_after_a_restart():
-    fault = Fault("pause", "/archive/")  # So the first run can neither archive nor mark it.
+    fault = Fault("freeze", "/archive/")  # So the first run can neither archive nor mark it.
     server = archived(launcher=fault.launcher)
     answers = []
     fault.begin()
