@@ -63,6 +63,23 @@ Another model checked these. It too wrote neither test nor change.
 | `FaultyArchive.C1*` | Stricter, by reading. The same commit must be reached, and the loss of the torn one reported |
 | `ArchiveFiles.MF10*` | Weaker, as the test now writes the mark itself. `Machine.short_archives.mf10*` needs a real server to write it |
 
+## A second reading of the restored tests
+
+A model that wrote none of [entry 99](99-testing-the-second-fixes.md)'s forms compared these with the old ones. Nobody else has checked its own changes.
+
+| Test | Verdict | Change |
+|---|---|---|
+| KE3 | Weaker: three cuts of eight may pause saves for over 2 s. That stays, as 3 of 33 did, with up to 15 tests on four cores. Most took 0.4 s | Saves must go on while the link is cut. It waits for etcd to have a leader |
+| NA5 | Stricter: the same 15 s, for each of six links, and the status must name the link | |
+| NA6 | Weaker: any try in three minutes could meet the 15 s. Six first tries took 12.2 to 14.8 s, so one alone is too few | Three tries, and none over 30 s |
+| NF7 | Weaker: it counts parts, and no longer bounds an answer by 10 s. Its author saw it fail without the fix | None, as that bound fails when shaken |
+| MF9 | Stricter in needing exit 23, but a slow `put` let the mark come late | It times the commit alone, and begins again if that was slow. It never waits for the mark |
+| The simulator's gaps (OL2) | As strict, by reading. A replaced primary's report already counted, at its next commit or its end. Every commit that was confirmed with no problem must still be restored | |
+| MH2 | Its 22.5 s were partly [a bug](bugs/ON1-a-starved-member-never-tried-the-last-address.md). Under a like load, a restart with no silent address took up to 14 s | The bug is fixed |
+| MA9 | A stall could use up its set-up's timeout of 2 s, or end the lease before its commit | That commit runs in the background, and may fail in any way |
+| `forgotten_before_4096_more` | Its 8,194 forced commits took up to 242 s of its 540 | Its disk is in memory |
+| KA6, OD1 | Their paused disk let the mark's write through, so KA6's passed, and OD1's could miss its trigger | That disk takes no write |
+
 ## Failures that had not been traced
 
 No limit was changed.

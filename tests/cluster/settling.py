@@ -4,11 +4,21 @@ import contextlib
 import os
 import time
 
-from machines import PORT, Cluster, shell
+from machines import PORT, Cluster, Machine, shell
 
 import strake
 from crowd import Crowd
-from harness import BIN, HANG_TIME, Fault, Stopwatch, make_objects, small_disk, within
+from harness import (
+    BIN,
+    HANG_TIME,
+    Fault,
+    Stopwatch,
+    background,
+    make_objects,
+    require,
+    small_disk,
+    within,
+)
 
 
 def test_stalls_of_half_a_second_depose_few_primaries():
@@ -21,7 +31,23 @@ def test_stalls_of_half_a_second_depose_few_primaries():
     first = cluster.await_status(lambda status: status["primary"])["term"]
     time.sleep(30)
     takeovers = cluster.await_status(lambda status: status["primary"])["term"] - first
+    print(takeovers, "takeovers")
     assert takeovers < 3, f"{takeovers} takeovers in 30 s"
+
+
+def await_leader_of_etcd(cluster):
+    def is_elected():
+        leaders[:] = filter(Machine.leads_etcd, cluster.machines)
+        return len(leaders) == 1
+
+    leaders = []
+    require(within(HANG_TIME, is_elected), "etcd to have a leader")
+    return leaders[0]
+
+
+def await_saves(editor):
+    before = editor.done
+    assert within(HANG_TIME, lambda: editor.done > before + 1), "saves have stopped"
 
 
 def test_saves_hardly_pause_if_the_primary_is_cut_from_the_leader_of_etcd():
@@ -32,30 +58,36 @@ def test_saves_hardly_pause_if_the_primary_is_cut_from_the_leader_of_etcd():
     waits = []
     while sum(wait < 2 for wait in waits) < 5:
         editor.longest_wait = 0
-        leader = next(machine for machine in cluster.machines if machine.leads_etcd())
+        leader = await_leader_of_etcd(cluster)
         primary = cluster.others(leader)[0]
         cluster.switch_over("--to", primary.name)
         cluster.await_whole()
         primary.deaf_to(leader)
         leader.deaf_to(primary)
         time.sleep(6)
+        await_saves(editor)
         cluster.heal()
         cluster.await_whole()
         waits.append(editor.longest_wait)
         # A member that stalls lengthens one pause, but a wait for etcd lengthens them all.
         assert sum(wait >= 2 for wait in waits) < 4, f"saves stopped for {waits} s"
+    print("pauses:", *(f"{wait:.1f}" for wait in waits))
 
 
 def test_two_serve_if_the_etcd_beside_the_longest_log_is_blocked():
+    def commit():
+        with contextlib.suppress(strake.Error):
+            tx.commit()
+
     cluster = Cluster(wired=True).form()
     cluster.put("part", "saved")
     cluster.await_same_commit()
     blocked, second, third = cluster.roles()
-    tx = cluster.connect(timeout=2).begin()
+    tx = cluster.connect().begin()
     tx.write(tx.lookup("part"), b"in one log")
     with second.frozen(), third.frozen():
-        with contextlib.suppress(strake.OutcomeUnknown):
-            tx.commit()
+        background(commit)
+        Stopwatch().wait_for(2)
         for machine in cluster.machines:
             machine.kill()
     rule = f"priority 0; tcp dport {PORT + 2}-{PORT + 3} drop"
@@ -80,6 +112,7 @@ def test_an_idle_standbys_hung_log_shows_in_15_s():
         status = cluster.await_problem("its disk is frozen")
         waits.append(watch.seconds)
         assert not status["can_lose_one"]
+        assert waits[-1] < 30, waits
         disk.end()
         cluster.await_whole()
         return waits[-1] < 15
@@ -89,4 +122,5 @@ def test_an_idle_standbys_hung_log_shows_in_15_s():
     disk = Fault("stall", f"{standby.folder}/log")
     standby.launcher = disk.launcher
     cluster.form()
-    assert within(3 * HANG_TIME, shows_in_time), waits
+    assert any(shows_in_time() for _ in range(3)), waits
+    print("waits:", *(f"{wait:.1f}" for wait in waits))

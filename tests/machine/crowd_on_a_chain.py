@@ -35,4 +35,5 @@ def test_thirty_clients():
         list(pool.map(lambda view: view.prefetch(links[:1], strake.Follow()), views))
     # The reads take 16 s, so a fetch that keeps its bound on time is answered in parts.
     trips = [db.counters().round_trips - before[db] for db in clients]
+    print("trips:", min(trips), max(trips))
     assert min(trips) > 1, f"{trips} round trips"

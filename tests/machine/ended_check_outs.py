@@ -27,7 +27,7 @@ def expect_bens_edit_to_stay(ana, ben, part):
 
 
 def test_forgotten_before_4096_more():
-    server = Server()
+    server = Server(folder=small_disk("1g") / "db")  # It forces 8,194 commits in turn.
     ben = server.connect()
     ana, leaver = (strake.connect(server.account(name, "read-write")) for name in ("ana", "leaver"))
     part, *others = make_objects(ben, 4097)

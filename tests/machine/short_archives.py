@@ -118,16 +118,23 @@ def test_mf9_one_that_a_start_left_out_says_so_until_a_backup():
 
 
 def test_mf9_it_says_so_before_that_start_commits():
+    def is_killed_after_a_prompt_commit():
+        """A commit waits 0.8 s at most for an archive, so one that took longer proves nothing."""
+        for folder in "backup", disk / "archive", disk / "db":
+            shutil.rmtree(folder, ignore_errors=True)
+        server = archived_server(disk / "archive", folder=disk / "db")
+        server.stop()
+        server.flags = ()
+        server.start()
+        with server.connect() as db:
+            began = time.monotonic()
+            harness.make_objects(db)
+            took = time.monotonic() - began
+            server.kill()
+        return took < 0.7
+
     disk = harness.small_disk("400m")
-    server = archived_server(disk / "archive", folder=disk / "db")
-    server.stop()
-    server.flags = ()
-    server.start()
-    began = time.monotonic()
-    succeed(server.cli("put", "part", input="second"))
-    if time.monotonic() - began > 0.8:  # A commit waits no longer for an archive.
-        await_notice(disk / "archive")
-    server.kill()
+    assert within(3 * HANG_TIME, is_killed_after_a_prompt_commit)
     assert cli("restore", "backup", "short", "--archive", disk / "archive").returncode == INCOMPLETE
 
 
