@@ -136,3 +136,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 97 [Showing the open bugs](97-showing-the-open-bugs.md)
 - 98 [Independent tests of 0.3.0, and of its first fixes](98-testing-the-fixes.md)
 - 99 [Independent tests of the second set of fixes](99-testing-the-second-fixes.md)
+- 100 [The first cases, run again](100-the-first-cases-rerun.md)
