@@ -66,4 +66,16 @@ What is left of KB17 and KD16 has no test either. A try at rot in receipts, whic
 | KC6 | Quick readers took their replies as they were made: 125 MiB | Their links are slow: 234 MiB |
 | U4, on a full disk | The page file had grown ahead, so there was room to fold: 130 MiB | The test cuts that room off, as the simulator's does: over 430 MiB |
 
+## Found too late for a fix
+
+Independent tests by models found the first four at e61af0fd. No fix has been tried. The causes are from reading.
+
+| | Cause |
+|---|---|
+| OH1 | A history is dated only when it first comes to an archive, and not when it takes that back |
+| OH3 | `pair_anew` removes all the halves in `pages` before those in `state`, so a kill leaves counts that differ |
+| OH4 | A stop that a signal began gives up its handlers before it asks whether the log was removed |
+| OJ1 | An ordinal depends only on the difference of session and sequence, and the ledger also looks a raw sequence up among the ordinals |
+| OL3 | [Another test](bugs/OG3-a-joiner-took-a-bare-mount-point.md) met it. The command waits 500 ms for the other members, and does not say who was late |
+
 [Entry 96](96-weakened-tests-and-promises.md) has the tests that had been loosened.
