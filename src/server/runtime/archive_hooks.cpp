@@ -79,11 +79,10 @@ void mark_what_archive_lacks(ArchiveGate& gate, const std::optional<std::filesys
                {store.epochs().back().after, mark_of(store.accounts()).revision});
 }
 
-void announce_change(const Folder& folder, std::uint64_t history, std::uint64_t revision) {
+void announce_change(const Folder& folder, std::uint64_t history, ArchiveMark mark) {
   if (!has_archive(folder.directory())) return;
-  try_to_mark([database = folder.directory(), history, revision] {
-    ArchiveMark{.revision = revision}.write(
-        Directory(linked_archive(database) / history_folder_name(history)));
+  try_to_mark([database = folder.directory(), history, mark] {
+    mark.write(Directory(linked_archive(database) / history_folder_name(history)));
   });
 }
 

@@ -28,7 +28,7 @@ void mark_what_archive_lacks(ArchiveGate& gate, const std::optional<std::filesys
 // For a command that opens the store, so that it lets no log go that the archive lacks.
 [[nodiscard]] StoreOptions with_log_kept_for_archive(const Folder& folder, StoreOptions options);
 // For such a command, before its change: lets a restore know, in case the command is killed.
-void announce_change(const Folder& folder, std::uint64_t history, std::uint64_t revision);
+void announce_change(const Folder& folder, std::uint64_t history, ArchiveMark mark);
 // For such a command, once its change is durable: archives the log as a server would. If the
 // archive's disk has stopped answering, it tells `on_unarchived` and then waits for that disk.
 void catch_up_archive(const Folder& folder, Store& store, const OnUnarchived& on_unarchived);

@@ -99,7 +99,8 @@ void StoppedDatabase::log(const AccountRecord& record) {
       if (!store_.maintain()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   };
-  server::announce_change(folder_, store_.history(), record.revision);
+  server::announce_change(folder_, store_.history(),
+                          {.revision = record.revision, .feared = store_.newest().commit()});
   try {
     if (!store_.accounts()) {
       write(as_record(accounts_));
