@@ -1,5 +1,6 @@
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
+#include "serving/descent.hpp"
 
 namespace strake::sim {
 namespace {
@@ -230,6 +231,20 @@ TEST_F(H16, AnIdleReaderCostsBoundedSpaceAndGetsAClearErrorPastTheLimit) {
   }
   EXPECT_LE(status()["store"]["old_version_bytes"], 2 * server.options.store.old_version_bytes);
   EXPECT_THROW(idle.read(objects.many.back()), SnapshotExpired);
+}
+
+TEST_F(H16, OL4AStateThatExpiresUnderADescentLeavesItsFetchAlone) {
+  const Snapshot state = server.store().newest();
+  for (int round = 0; round < 40; ++round) {
+    for (const ObjectId id : objects.many) b.write({id}, std::string(900, 'A' + round));
+  }
+  ASSERT_TRUE(state.expired());
+  serving::PageSource source(server.store(), state, /*bulk=*/false, nullptr);
+  protocol::Fetch fetch;
+  fetch.pages.assign(2, {.page = page_of(q)});
+  fetch.descent = {.from = page_of(p), .key = "key"};
+  EXPECT_NO_THROW(serving::aim_at_leaf(source, fetch));
+  EXPECT_EQ(fetch.pages.front().page, page_of(q));
 }
 
 using H17 = Hazard;

@@ -62,12 +62,14 @@ void keep_first(std::vector<StoredKey>& keys, std::ptrdiff_t count, bool descend
 
 }  // namespace
 
-void aim_at_leaf(PageSource& source, protocol::Fetch& fetch) {
+void aim_at_leaf(PageSource& source, protocol::Fetch& fetch) try {
   const auto leaf = find_leaf(source, fetch.descent.value());
   if (!leaf) return;
   probe<"leaf found for an update">();
   fetch.pages.front().page = leaf->page;
   fetch.pages.back().page = leaf->header.donor != 0 ? leaf->header.donor : leaf->page;
+} catch (const SnapshotExpired&) {
+  return;  // Later commits have overtaken it. The fetch gets the pages that it named.
 }
 
 std::optional<protocol::Excerpt> excerpt_for(PageSource& source,
