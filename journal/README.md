@@ -137,3 +137,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 98 [Independent tests of 0.3.0, and of its first fixes](98-testing-the-fixes.md)
 - 99 [Independent tests of the second set of fixes](99-testing-the-second-fixes.md)
 - 100 [The first cases, run again](100-the-first-cases-rerun.md)
+- 101 [Independent tests of the third set of fixes](101-testing-the-third-fixes.md)

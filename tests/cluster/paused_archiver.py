@@ -1,6 +1,7 @@
 """A restore does not pass for whole after a failover from a primary that was only paused."""
 
 import os
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -40,10 +41,12 @@ def test_to_a_member_without_the_archive(fault=signal.SIGSTOP):
 
 
 def test_with_no_room_for_the_copy(fault=signal.SIGSTOP):
-    mount("archive", "-t", "tmpfs", "-o", "size=110m", "small")
+    disk = mount("archive", "-t", "tmpfs", "-o", "size=400m", "small")
     cluster = archived_cluster()
     make_objects(cluster.connect(), 50, os.urandom(MIB))
     cluster.await_status(lambda status: not status["problems"])
+    with (disk / "filler").open("wb") as filler:  # Only now, since any takeover needs room.
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 40 * MIB)
     first, *others = cluster.roles()
     first.process.send_signal(fault)
     cluster.put("part", "confirmed")

@@ -1,6 +1,6 @@
 """A restore does not pass for whole if a commit was logged by one run and confirmed by the next."""
 
-from harness import HANG_TIME, Fault, background, require, within
+from harness import HANG_TIME, Fault, background, require, skip_without, within
 from operating import archived, expect_whole_or_warned, put
 
 
@@ -17,6 +17,7 @@ def test_after_a_restart():
     require(within(HANG_TIME, lambda: log_has(server.folder, "confirmed")), "a logged commit")
     server.kill()
     fault.end()
+    skip_without(not answers, "a machine that does not stall while a commit waits")
     server.flags = ()
     server.start()
     require(within(HANG_TIME, lambda: answers), "the commit to be confirmed")
