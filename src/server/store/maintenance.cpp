@@ -63,11 +63,13 @@ struct Maintenance::Tally {
 bool Maintenance::step() {
   require_log();
   read_doubtful_sectors();
+  // This reads every slab, so it may meet a slow sector, and must not count as work on space.
+  const bool warmed = warming_.take([&] { return cleaner_.warm(); }) == Progress::some;
   const bool eager = space_.wants_room();
   const bool alone = ++stepping_ == 1;
   const bool progressed = (alone || !eager) && do_jobs(eager);
   --stepping_;
-  return progressed;
+  return progressed || warmed;
 }
 
 bool Maintenance::step_without_pages() {
@@ -114,7 +116,6 @@ bool Maintenance::do_jobs(bool eager) {
     tally.progressed |= contents_.snapshots->expire_backup();
   tally.note(mending_.take([&] { return mend(); }));
   tally.note(mending_.take([&] { return compact_set_aside(cramped); }));
-  tally.note(warming_.take([&] { return cleaner_.warm(); }));
   if (!eager) tally.note(checkpointing_.take([&] { return draft_checkpoint(); }));
 
   const auto [progressed, out_of_room] = tally;
