@@ -3,7 +3,7 @@
 #include <pthread.h>
 
 #include "api/connect/connect.hpp"
-#include "engine/unattended.hpp"
+#include "engine/connection/unattended.hpp"
 #include "native/errors.hpp"
 
 namespace strake::python {

@@ -9,7 +9,7 @@
 
 #include <strake/ids.hpp>
 
-#include "engine/link.hpp"
+#include "engine/connection/link.hpp"
 
 namespace strake::python {
 

@@ -1,4 +1,4 @@
-#include "engine/page_scan.hpp"
+#include "engine/writing/page_scan.hpp"
 #include "link/dial.hpp"
 #include "support/database_test.hpp"
 

@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "base/buffer.hpp"
-#include "store/ownership.hpp"
+#include "store/recovery/ownership.hpp"
+#include "store/recovery/stored_accounts.hpp"
 #include "store/state/root.hpp"
-#include "store/stored_accounts.hpp"
 #include "support/process.hpp"
 #include "support/sim_disk.hpp"
 

@@ -1,4 +1,4 @@
-#include "engine/search.hpp"
+#include "engine/connection/search.hpp"
 
 #include <map>
 

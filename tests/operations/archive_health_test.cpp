@@ -4,7 +4,7 @@
 #include "api/connect/connect.hpp"
 #include "archive/mark.hpp"
 #include "archive/state.hpp"
-#include "engine/work.hpp"
+#include "engine/writing/work.hpp"
 #include "operations/archive_fixture.hpp"
 
 namespace strake::test {

@@ -1,4 +1,4 @@
-#include "core/hot_pages.hpp"
+#include "core/commit/hot_pages.hpp"
 #include "operations/fixture.hpp"
 
 namespace strake::test {

@@ -1,5 +1,5 @@
 // create_at under an id that a connection has yet to use, or has used without committing.
-#include "engine/work.hpp"
+#include "engine/writing/work.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 

@@ -1,6 +1,6 @@
 #include <set>
 
-#include "engine/write_set.hpp"
+#include "engine/writing/write_set.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {

@@ -2,9 +2,9 @@
 #include <deque>
 
 #include "base/steps.hpp"
-#include "core/claim_table.hpp"
-#include "core/lock_table.hpp"
-#include "core/topic.hpp"
+#include "core/claims/claim_table.hpp"
+#include "core/locks/lock_table.hpp"
+#include "core/watches/topic.hpp"
 #include "model/bucket.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"

@@ -1,5 +1,5 @@
 // What a client keeps tracked or retained, and what it guesses. These steer costs, never answers.
-#include "engine/cache_policy.hpp"
+#include "engine/cache/cache_policy.hpp"
 #include "rules/traffic_stage.hpp"
 
 namespace strake::sim {

@@ -1,5 +1,5 @@
 // Check-outs and adds at the moments that real time seldom hits.
-#include "engine/work.hpp"
+#include "engine/writing/work.hpp"
 #include "lost/losses.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"

@@ -1,4 +1,4 @@
-#include "engine/page_cache.hpp"
+#include "engine/cache/page_cache.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 

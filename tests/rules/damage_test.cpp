@@ -4,7 +4,7 @@
 #include "api/catalogue.hpp"
 #include "api/chunks.hpp"
 #include "api/index_ids.hpp"
-#include "engine/page_scan.hpp"
+#include "engine/writing/page_scan.hpp"
 #include "lost/aside.hpp"
 #include "lost/passes.hpp"
 #include "lost/salvage_view.hpp"

@@ -1,6 +1,6 @@
 // A client forgets adoptions once it has heard of very many. This uses the engine itself, to stop
 // a transaction between its commit and its destruction, where only another thread could find it.
-#include "engine/work.hpp"
+#include "engine/writing/work.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {

@@ -1,4 +1,4 @@
-#include "core/lock_table.hpp"
+#include "core/locks/lock_table.hpp"
 
 #include <deque>
 

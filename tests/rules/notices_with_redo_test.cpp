@@ -1,5 +1,5 @@
 // Notices that carry their redo: when a client asks for them, and what it makes of them.
-#include "engine/cache_policy.hpp"
+#include "engine/cache/cache_policy.hpp"
 #include "rules/traffic_stage.hpp"
 
 namespace strake::sim {

@@ -1,8 +1,8 @@
 // The rules for caches that a client keeps.
 #include <ranges>
 
-#include "engine/page_cache.hpp"
-#include "engine/session.hpp"
+#include "engine/cache/page_cache.hpp"
+#include "engine/session/session.hpp"
 #include "rules/cache_stage.hpp"
 #include "rules/raw_client.hpp"
 

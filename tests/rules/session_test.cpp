@@ -1,5 +1,5 @@
 // What one message from the server leaves in the cache.
-#include "engine/session.hpp"
+#include "engine/session/session.hpp"
 
 #include <gtest/gtest.h>
 #include <strake/text.hpp>

@@ -1,4 +1,4 @@
-#include "core/history_signer.hpp"
+#include "core/sessions/history_signer.hpp"
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 

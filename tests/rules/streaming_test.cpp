@@ -1,5 +1,5 @@
 // What scans and large objects cost, in round trips, bytes and room in the cache.
-#include "engine/scan_window.hpp"
+#include "engine/prefetch/scan_window.hpp"
 #include "rules/traffic_stage.hpp"
 
 namespace strake::sim {

@@ -5,7 +5,7 @@
 #include <strake/strake.hpp>
 
 #include "server/commands.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 
 namespace strake::test {
 namespace {

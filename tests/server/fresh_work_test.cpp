@@ -1,4 +1,4 @@
-#include "runtime/fresh_work.hpp"
+#include "runtime/connections/fresh_work.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,12 +1,12 @@
 // AS3: who waits without a thread. A read that is nested in another is under way beside it.
-#include "runtime/reads_under_way.hpp"
+#include "runtime/reads/reads_under_way.hpp"
 
 #include <latch>
 
 #include <gtest/gtest.h>
 
-#include "runtime/readers.hpp"
-#include "store/posix_disk.hpp"
+#include "runtime/reads/readers.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "support/process.hpp"
 
 namespace strake::test {

@@ -1,8 +1,8 @@
-#include "runtime/server_health.hpp"
+#include "runtime/health/server_health.hpp"
 
 #include <gtest/gtest.h>
 
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "support/server_process.hpp"
 
 namespace strake::test {

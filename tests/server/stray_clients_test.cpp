@@ -1,4 +1,4 @@
-#include "runtime/stray_clients.hpp"
+#include "runtime/listener/stray_clients.hpp"
 
 #include <gtest/gtest.h>
 

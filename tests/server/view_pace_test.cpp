@@ -1,4 +1,4 @@
-#include "runtime/view_pace.hpp"
+#include "runtime/reads/view_pace.hpp"
 
 #include <atomic>
 #include <future>

@@ -1,4 +1,4 @@
-#include "runtime/workers.hpp"
+#include "runtime/threads/workers.hpp"
 
 #include <sys/eventfd.h>
 
@@ -6,8 +6,8 @@
 
 #include <gmock/gmock.h>
 
-#include "runtime/job_pool.hpp"
-#include "runtime/timer.hpp"
+#include "runtime/threads/job_pool.hpp"
+#include "runtime/threads/timer.hpp"
 #include "support/process.hpp"
 
 namespace strake::test {

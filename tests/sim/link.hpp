@@ -1,7 +1,7 @@
 #pragma once
 #include <map>
 
-#include "engine/link.hpp"
+#include "engine/connection/link.hpp"
 #include "sim/network.hpp"
 
 namespace strake::sim {

@@ -1,7 +1,7 @@
 #pragma once
 #include "sim/client_socket.hpp"
-#include "store/disk.hpp"
-#include "store/log_driver.hpp"
+#include "store/commit/log_driver.hpp"
+#include "store/disk/disk.hpp"
 
 namespace strake::sim {
 

@@ -1,7 +1,7 @@
 #pragma once
 #include <set>
 
-#include "core/transactions.hpp"
+#include "core/transactions/transactions.hpp"
 
 namespace strake::core {
 

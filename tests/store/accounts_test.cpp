@@ -2,10 +2,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "store/log_tail.hpp"
+#include "store/commit/log_tail.hpp"
+#include "store/recovery/stored_accounts.hpp"
 #include "store/rig.hpp"
 #include "store/state/journal.hpp"
-#include "store/stored_accounts.hpp"
 
 namespace strake::test {
 namespace {

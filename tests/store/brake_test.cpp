@@ -1,4 +1,4 @@
-#include "store/write_throttle.hpp"
+#include "store/commit/write_throttle.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "store/flush_pace.hpp"
+#include "store/commit/flush_pace.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "store/commit/log_tail.hpp"
 #include "store/log/reassembler.hpp"
-#include "store/log_tail.hpp"
 #include "store/rig.hpp"
 #include "store/shared_disks.hpp"
 

@@ -1,8 +1,8 @@
 #include "store/older_release.hpp"
 
-#include "store/contents.hpp"
 #include "store/log/segments.hpp"
 #include "store/state/checkpoints.hpp"
+#include "store/state/contents.hpp"
 
 namespace strake::test {
 

@@ -1,5 +1,5 @@
 // Copies of a database's folder, and folders that share a part.
-#include "store/ownership.hpp"
+#include "store/recovery/ownership.hpp"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "model/limits.hpp"
-#include "store/pacer.hpp"
+#include "store/maintenance/pacer.hpp"
 #include "store/pages/slabs.hpp"
 #include "store/rig.hpp"
 

@@ -6,7 +6,7 @@
 
 #include "base/probe.hpp"
 #include "model/limits.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 #include "store/rig.hpp"
 
 namespace strake::test {

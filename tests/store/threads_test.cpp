@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "store/store.hpp"
 
 namespace strake::test {

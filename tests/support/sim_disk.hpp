@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace strake {
 

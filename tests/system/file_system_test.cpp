@@ -9,9 +9,9 @@
 #include "backup/verify.hpp"
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "store/pages/page_file.hpp"
-#include "store/posix_disk.hpp"
 #include "support/process.hpp"
 #include "system/calls.hpp"
 

@@ -1,5 +1,5 @@
 #pragma once
-#include "engine/page_scan.hpp"
+#include "engine/writing/page_scan.hpp"
 #include "model/stub.hpp"
 
 namespace strake::api {

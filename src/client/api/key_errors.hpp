@@ -1,7 +1,7 @@
 #pragma once
 #include <strake/index.hpp>
 
-#include "engine/sought_keys.hpp"
+#include "engine/writing/sought_keys.hpp"
 #include "protocol/failure.hpp"
 
 namespace strake::api {

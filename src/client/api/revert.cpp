@@ -8,7 +8,7 @@
 #include "api/catalogue.hpp"
 #include "api/revisions.hpp"
 #include "api/staging.hpp"
-#include "engine/page_scan.hpp"
+#include "engine/writing/page_scan.hpp"
 #include "model/remnant.hpp"
 
 namespace strake {

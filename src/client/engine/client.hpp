@@ -6,18 +6,18 @@
 
 #include <strake/counters.hpp>
 
-#include "engine/claimed_objects.hpp"
+#include "engine/claims/claimed_objects.hpp"
+#include "engine/claims/taken_check_outs.hpp"
 #include "engine/client_lock.hpp"
-#include "engine/failure_detector.hpp"
+#include "engine/connection/failure_detector.hpp"
+#include "engine/connection/link.hpp"
+#include "engine/connection/pace.hpp"
+#include "engine/connection/search.hpp"
 #include "engine/feeds.hpp"
 #include "engine/fork_guard.hpp"
 #include "engine/id_pool.hpp"
-#include "engine/link.hpp"
 #include "engine/open_uploads.hpp"
-#include "engine/pace.hpp"
-#include "engine/search.hpp"
-#include "engine/session.hpp"
-#include "engine/taken_check_outs.hpp"
+#include "engine/session/session.hpp"
 
 namespace strake::client {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "engine/link.hpp"
+#include "engine/connection/link.hpp"
 
 namespace strake::net {
 

@@ -2,7 +2,7 @@
 #include <memory>
 
 #include "base/mutex.hpp"
-#include "engine/link.hpp"
+#include "engine/connection/link.hpp"
 #include "link/reactors.hpp"
 #include "net/channel.hpp"
 #include "net/url.hpp"

@@ -3,7 +3,7 @@
 
 #include <strake/index.hpp>
 
-#include "engine/work.hpp"
+#include "engine/writing/work.hpp"
 #include "model/bucket.hpp"
 
 // A leaf is a page with a header and a bucket for each key, so that each key has its own lock.

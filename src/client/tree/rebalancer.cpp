@@ -1,6 +1,6 @@
 #include "tree/rebalancer.hpp"
 
-#include "engine/unattended.hpp"
+#include "engine/connection/unattended.hpp"
 
 namespace strake::tree {
 namespace {

@@ -9,7 +9,7 @@
 #include "net/crypto.hpp"
 #include "net/tls.hpp"
 #include "net/url.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 
 namespace strake {
 namespace {

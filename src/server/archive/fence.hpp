@@ -1,6 +1,6 @@
 #pragma once
-#include "store/directory.hpp"
-#include "store/log_position.hpp"
+#include "store/disk/directory.hpp"
+#include "store/log/log_position.hpp"
 
 namespace strake {
 

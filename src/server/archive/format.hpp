@@ -4,8 +4,8 @@
 
 #include "files/record_file.hpp"
 #include "protocol/replies.hpp"
+#include "store/log/log_excerpt.hpp"
 #include "store/log/reassembler.hpp"
-#include "store/log_excerpt.hpp"
 
 // An archive holds a folder for each history, and in it record files of the log's groups. Each has
 // consecutive commits, with all their parts, and is named after its first, or after a later commit

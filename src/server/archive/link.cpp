@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 
 #include "archive/format.hpp"
-#include "store/fingerprint.hpp"
+#include "store/disk/fingerprint.hpp"
 
 namespace strake {
 namespace {

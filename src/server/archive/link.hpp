@@ -2,7 +2,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "store/directory.hpp"
+#include "store/disk/directory.hpp"
 
 // A file in a database's folder tells commands where its archive is, so that a change of the
 // accounts or keys gets there though the server is stopped, and may never start on that disk again.

@@ -6,7 +6,7 @@
 #include <fmt/core.h>
 #include <strake/text.hpp>
 
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 
 namespace strake {
 namespace {

@@ -6,7 +6,7 @@
 #include <strake/text.hpp>
 
 #include "files/slot_file.hpp"
-#include "store/fingerprint.hpp"
+#include "store/disk/fingerprint.hpp"
 
 namespace strake {
 namespace {

@@ -7,7 +7,7 @@
 #include <fmt/core.h>
 
 #include "archive/timeline.hpp"
-#include "store/ownership.hpp"
+#include "store/recovery/ownership.hpp"
 
 namespace strake {
 namespace {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "store/log_position.hpp"
+#include "store/log/log_position.hpp"
 
 namespace strake::cluster {
 

@@ -4,9 +4,9 @@
 #include "base/buffer.hpp"
 #include "cluster/status.hpp"
 #include "model/limits.hpp"
-#include "store/replica/page_version.hpp"
+#include "store/pages/page_version.hpp"
 #include "store/replica/store_copy.hpp"
-#include "store/space.hpp"
+#include "store/space/space.hpp"
 #include "store/state/receipts.hpp"
 
 // What members say to each other. Each message is encoded by base/codec.hpp. Any may be lost.

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/buffer.hpp"
-#include "store/log_position.hpp"
+#include "store/log/log_position.hpp"
 
 namespace strake::cluster {
 

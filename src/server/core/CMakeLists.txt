@@ -1,1 +1,14 @@
+# From the bottom up:
+#   host/         What the process gives the core
+#   sessions/     Sessions, and their shares of memory
+#   allocation/   Which pages and ids are handed out
+#   locks/        The lock table and callbacks
+#   transactions/ Open updates, their waits, and admission
+#   claims/       Claims and check-outs
+#   watches/      Watches
+#   revisions/    Making and comparing revisions
+#   commit/       From a commit's request to its acknowledgement
+#   ./            The core itself: requests and status
 strake_library(strake_core strake_coherence strake_net nlohmann_json::nlohmann_json)
+file(GLOB parts CONFIGURE_DEPENDS */*.cpp)
+target_sources(strake_core PRIVATE ${parts})

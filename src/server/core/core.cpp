@@ -11,7 +11,7 @@
 #include "base/probe.hpp"
 #include "core/dispatch.hpp"
 #include "core/runner.hpp"
-#include "core/shares.hpp"
+#include "core/sessions/shares.hpp"
 #include "core/status.hpp"
 
 namespace strake::core {

@@ -4,7 +4,7 @@
 #include <limits>
 #include <memory>
 
-#include "core/sessions.hpp"
+#include "core/sessions/sessions.hpp"
 
 namespace strake::core {
 

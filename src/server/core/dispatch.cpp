@@ -8,11 +8,11 @@
 
 #include "base/probe.hpp"
 #include "core/disclosure.hpp"
-#include "core/host_services.hpp"
-#include "core/resumption.hpp"
+#include "core/host/host_services.hpp"
 #include "core/revision_requests.hpp"
 #include "core/runner.hpp"
 #include "core/turns.hpp"
+#include "core/watches/resumption.hpp"
 #include "model/sequence.hpp"
 
 namespace strake::core {

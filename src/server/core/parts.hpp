@@ -1,10 +1,10 @@
 #pragma once
 #include "base/shared_latencies.hpp"
-#include "core/account_changer.hpp"
-#include "core/adoptions.hpp"
-#include "core/committer.hpp"
-#include "core/contested_objects.hpp"
-#include "core/large_commit_queue.hpp"
+#include "core/commit/account_changer.hpp"
+#include "core/commit/committer.hpp"
+#include "core/commit/large_commit_queue.hpp"
+#include "core/locks/contested_objects.hpp"
+#include "core/transactions/adoptions.hpp"
 
 namespace strake::core {
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "core/comparison.hpp"
+#include "core/revisions/comparison.hpp"
 
 namespace strake::core {
 namespace {

@@ -2,7 +2,7 @@
 #include <string>
 #include <vector>
 
-#include "core/host_services.hpp"
+#include "core/host/host_services.hpp"
 #include "core/parts.hpp"
 
 namespace strake::core {

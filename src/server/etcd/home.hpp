@@ -2,7 +2,7 @@
 #include "cluster/membership.hpp"
 #include "etcd/program.hpp"
 #include "net/url.hpp"
-#include "store/directory.hpp"
+#include "store/disk/directory.hpp"
 
 namespace strake::etcd {
 

@@ -15,7 +15,7 @@
 #include <fmt/core.h>
 #include <strake/errors.hpp>
 
-#include "store/directory.hpp"
+#include "store/disk/directory.hpp"
 
 namespace strake::etcd {
 namespace {

@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "base/codec.hpp"
-#include "store/directory.hpp"
+#include "store/disk/directory.hpp"
 
 // Files other than the store's. Everything here throws DiskError.
 namespace strake {

@@ -6,7 +6,7 @@
 
 #include "base/codec.hpp"
 #include "files/private_file.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 
 // The files of backups and archives: a stamp, any number of records, and a seal. Each is a frame:
 //

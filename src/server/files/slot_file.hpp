@@ -1,6 +1,6 @@
 #pragma once
 #include "files/private_file.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 
 namespace strake {
 

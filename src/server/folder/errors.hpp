@@ -1,7 +1,7 @@
 #pragma once
 #include <strake/errors.hpp>
 
-#include "store/directory.hpp"
+#include "store/disk/directory.hpp"
 
 namespace strake {
 

@@ -12,7 +12,7 @@
 
 #include "base/time.hpp"
 #include "files/private_file.hpp"
-#include "store/fingerprint.hpp"
+#include "store/disk/fingerprint.hpp"
 
 namespace strake {
 namespace {

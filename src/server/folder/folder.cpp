@@ -15,11 +15,11 @@
 #include "folder/member_file.hpp"
 #include "net/crypto.hpp"
 #include "net/tls.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
+#include "store/recovery/stored_accounts.hpp"
+#include "store/recovery/unused.hpp"
 #include "store/state/root.hpp"
 #include "store/store.hpp"
-#include "store/stored_accounts.hpp"
-#include "store/unused.hpp"
 
 namespace strake {
 namespace {

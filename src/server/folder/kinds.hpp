@@ -1,5 +1,5 @@
 #pragma once
-#include "store/directory.hpp"
+#include "store/disk/directory.hpp"
 
 // Tells the folders of backups, archives and clusters from others. Calls throw DiskError.
 namespace strake {

@@ -4,7 +4,7 @@
 #include "accounts/accounts.hpp"
 #include "cluster/membership.hpp"
 #include "net/url.hpp"
-#include "store/directory.hpp"
+#include "store/disk/directory.hpp"
 
 namespace strake {
 

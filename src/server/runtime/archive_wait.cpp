@@ -11,11 +11,11 @@
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "net/threads.hpp"
-#include "runtime/archive_hooks.hpp"
-#include "runtime/archive_watch.hpp"
+#include "runtime/archive/archive_hooks.hpp"
+#include "runtime/archive/archive_watch.hpp"
 #include "runtime/monitor/monitor.hpp"
-#include "runtime/stop_signals.hpp"
-#include "store/ownership.hpp"
+#include "runtime/threads/stop_signals.hpp"
+#include "store/recovery/ownership.hpp"
 
 namespace strake::server {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 #include "accounts/accounts.hpp"
-#include "core/settings.hpp"
+#include "core/host/settings.hpp"
 #include "store/options.hpp"
 
 // How a server, alone or in a cluster, fits itself to its limits. These are defined in serve.cpp.

@@ -5,9 +5,9 @@
 
 #include "base/alarm.hpp"
 #include "base/mutex.hpp"
-#include "runtime/server_health.hpp"
-#include "runtime/signal.hpp"
-#include "store/log_driver.hpp"
+#include "runtime/health/server_health.hpp"
+#include "runtime/threads/signal.hpp"
+#include "store/commit/log_driver.hpp"
 
 namespace strake::server {
 

@@ -3,7 +3,7 @@
 #include <exception>
 #include <utility>
 
-#include "core/host_services.hpp"
+#include "core/host/host_services.hpp"
 
 namespace strake::serving {
 namespace {

@@ -5,7 +5,7 @@
 #include <strake/errors.hpp>
 
 #include "model/limits.hpp"
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace strake::serving {
 namespace {

@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
-#include "core/host_services.hpp"
-#include "core/peer.hpp"
-#include "core/settings.hpp"
+#include "core/host/host_services.hpp"
+#include "core/host/peer.hpp"
+#include "core/host/settings.hpp"
 #include "protocol/replies.hpp"
 #include "store/store.hpp"
 

@@ -1,5 +1,5 @@
 #pragma once
-#include "core/session.hpp"
+#include "core/sessions/session.hpp"
 #include "serving/disk_access.hpp"
 #include "serving/service.hpp"
 

@@ -3,7 +3,7 @@
 #include <strake/text.hpp>
 
 #include "base/codec.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 
 namespace strake {
 namespace {

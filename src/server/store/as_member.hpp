@@ -1,7 +1,7 @@
 #pragma once
 #include <strake/errors.hpp>
 
-#include "store/log_position.hpp"
+#include "store/log/log_position.hpp"
 
 namespace strake {
 

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
-#include "store/id_draw.hpp"
-#include "store/import_pages.hpp"
 #include "store/log/reader.hpp"
+#include "store/recovery/id_draw.hpp"
+#include "store/space/import_pages.hpp"
 #include "store/store_state.hpp"
 
 namespace strake {

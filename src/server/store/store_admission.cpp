@@ -1,5 +1,5 @@
 #include "base/probe.hpp"
-#include "store/revision_room.hpp"
+#include "store/space/revision_room.hpp"
 #include "store/store_state.hpp"
 
 namespace strake {

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
-#include "store/pairing.hpp"
+#include "store/recovery/verify_pages.hpp"
 #include "store/replica/log_outline.hpp"
+#include "store/state/pairing.hpp"
 #include "store/store_state.hpp"
-#include "store/verify_pages.hpp"
 
 namespace strake {
 

@@ -1,12 +1,12 @@
 #pragma once
 #include "base/mutex.hpp"
-#include "store/handover.hpp"
-#include "store/maintenance.hpp"
-#include "store/ownership.hpp"
-#include "store/recovery.hpp"
+#include "store/commit/handover.hpp"
+#include "store/commit/write_throttle.hpp"
+#include "store/maintenance/maintenance.hpp"
+#include "store/recovery/ownership.hpp"
+#include "store/recovery/recovery.hpp"
 #include "store/replica/replica.hpp"
 #include "store/store.hpp"
-#include "store/write_throttle.hpp"
 
 namespace strake {
 

@@ -8,8 +8,8 @@
 #include "folder/generation.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
-#include "store/fingerprint.hpp"
-#include "store/id_draw.hpp"
+#include "store/disk/fingerprint.hpp"
+#include "store/recovery/id_draw.hpp"
 
 namespace strake::backup {
 namespace {

@@ -6,7 +6,7 @@
 #include "backup/new_folder.hpp"
 #include "base/alarm.hpp"
 #include "base/mutex.hpp"
-#include "store/log_driver.hpp"
+#include "store/commit/log_driver.hpp"
 
 namespace strake::backup {
 

@@ -4,7 +4,7 @@
 
 #include "base/mutex.hpp"
 #include "files/record_file.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 
 namespace strake::backup {
 

@@ -6,7 +6,7 @@
 
 #include "accounts/accounts.hpp"
 #include "backup/new_folder.hpp"
-#include "engine/page_scan.hpp"
+#include "engine/writing/page_scan.hpp"
 
 namespace strake::backup {
 namespace {

@@ -10,7 +10,7 @@
 #include "folder/folder.hpp"
 #include "folder/member_file.hpp"
 #include "net/errand.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "store/state/root.hpp"
 
 namespace strake::backup {

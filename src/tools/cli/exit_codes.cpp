@@ -6,8 +6,8 @@
 
 #include "dump/load.hpp"
 #include "folder/errors.hpp"
-#include "runtime/errors.hpp"
-#include "store/ownership.hpp"
+#include "runtime/listener/errors.hpp"
+#include "store/recovery/ownership.hpp"
 
 namespace strake::cli {
 namespace {

@@ -17,9 +17,9 @@
 #include "net/errand.hpp"
 #include "runtime/cluster/archive_lookout.hpp"
 #include "runtime/cluster/overview.hpp"
-#include "runtime/listener.hpp"
-#include "store/pairing.hpp"
+#include "runtime/listener/listener.hpp"
 #include "store/replica/replica.hpp"
+#include "store/state/pairing.hpp"
 
 namespace strake::cli {
 namespace {

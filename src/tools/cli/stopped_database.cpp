@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 
 #include "cli/streams.hpp"
-#include "core/check_out_page.hpp"
+#include "core/claims/check_out_page.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "net/crypto.hpp"
 #include "runtime/archive_wait.hpp"

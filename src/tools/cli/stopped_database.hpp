@@ -3,8 +3,8 @@
 
 #include "accounts/account_request.hpp"
 #include "folder/folder.hpp"
-#include "runtime/archive_hooks.hpp"
-#include "store/posix_disk.hpp"
+#include "runtime/archive/archive_hooks.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "store/store.hpp"
 
 namespace strake::cli {

@@ -10,7 +10,7 @@
 #include "api/revisions.hpp"
 #include "dump/lines.hpp"
 #include "dump/readable_items.hpp"
-#include "engine/page_scan.hpp"
+#include "engine/writing/page_scan.hpp"
 #include "lost/catalogue_repairer.hpp"
 
 namespace strake::dump {

@@ -6,7 +6,7 @@
 
 #include "base/codec.hpp"
 #include "dump/lines.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 
 namespace strake::dump {
 namespace {

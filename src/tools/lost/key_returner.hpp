@@ -1,5 +1,5 @@
 #pragma once
-#include "engine/work.hpp"
+#include "engine/writing/work.hpp"
 #include "lost/aside.hpp"
 
 namespace strake::lost {

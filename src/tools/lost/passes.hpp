@@ -1,7 +1,7 @@
 #pragma once
 #include <strake/errors.hpp>
 
-#include "engine/page_scan.hpp"
+#include "engine/writing/page_scan.hpp"
 #include "lost/losses.hpp"
 
 // How the command reads the database, and how it changes it.

@@ -5,7 +5,7 @@
 
 #include <strake/errors.hpp>
 
-#include "engine/page_scan.hpp"
+#include "engine/writing/page_scan.hpp"
 
 namespace strake::lost {
 namespace {

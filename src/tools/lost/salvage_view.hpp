@@ -3,7 +3,7 @@
 
 #include <strake/errors.hpp>
 
-#include "engine/work.hpp"
+#include "engine/writing/work.hpp"
 
 namespace strake::lost {
 

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "base/check.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 
 namespace strake::sim {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 #include "backup/archive_reader.hpp"
-#include "runtime/archiver.hpp"
+#include "runtime/archive/archiver.hpp"
 #include "sim/cluster/cluster.hpp"
 #include "sim/seeds/frail_folder.hpp"
 

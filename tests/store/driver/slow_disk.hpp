@@ -2,7 +2,7 @@
 #include <mutex>
 #include <thread>
 
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 
 namespace strake::driver {
 

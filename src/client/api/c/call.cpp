@@ -1,7 +1,7 @@
 #include "api/c/call.hpp"
 
 #include "api/connect/connect.hpp"
-#include "engine/unattended.hpp"
+#include "engine/connection/unattended.hpp"
 
 using namespace strake;
 using namespace strake::c;

@@ -7,7 +7,7 @@
 #include "api/c/arguments.hpp"
 #include "api/c/errors.hpp"
 #include "api/c/handles.hpp"
-#include "engine/link.hpp"
+#include "engine/connection/link.hpp"
 
 namespace strake::c {
 

@@ -5,7 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace strake::server {
 namespace {

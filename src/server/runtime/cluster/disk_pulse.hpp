@@ -2,8 +2,8 @@
 #include <atomic>
 
 #include "cluster/status.hpp"
-#include "runtime/job_pool.hpp"
-#include "store/directory.hpp"
+#include "runtime/threads/job_pool.hpp"
+#include "store/disk/directory.hpp"
 
 namespace strake::server {
 

@@ -7,8 +7,8 @@
 #include "folder/generation.hpp"
 #include "folder/member_file.hpp"
 #include "protocol/failure.hpp"
-#include "runtime/cluster/key_holders.hpp"
-#include "runtime/stray_clients.hpp"
+#include "runtime/accounts/key_holders.hpp"
+#include "runtime/listener/stray_clients.hpp"
 
 // What is said on a member's port for other members. The listener proves the database's key by TLS,
 // and the caller then sends one Greeting.

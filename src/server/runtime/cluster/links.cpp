@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.hpp"
-#include "runtime/routing.hpp"
+#include "runtime/listener/routing.hpp"
 
 namespace strake::server {
 namespace {

@@ -10,8 +10,8 @@
 #include "folder/first_start.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
-#include "runtime/active_accounts.hpp"
-#include "runtime/archive_hooks.hpp"
+#include "runtime/accounts/active_accounts.hpp"
+#include "runtime/archive/archive_hooks.hpp"
 #include "runtime/cluster/overview.hpp"
 
 namespace strake::server {

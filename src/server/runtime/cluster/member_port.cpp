@@ -6,7 +6,7 @@
 #include "base/codec.hpp"
 #include "folder/member_file.hpp"
 #include "net/crypto.hpp"
-#include "runtime/listener.hpp"
+#include "runtime/listener/listener.hpp"
 
 namespace strake::server {
 namespace {

@@ -5,7 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/threads.hpp"
-#include "runtime/archive_hooks.hpp"
+#include "runtime/archive/archive_hooks.hpp"
 #include "runtime/sizing.hpp"
 
 namespace strake::server {

@@ -1,8 +1,8 @@
 #pragma once
 #include <map>
 
-#include "runtime/account_service.hpp"
-#include "runtime/archiver.hpp"
+#include "runtime/accounts/account_service.hpp"
+#include "runtime/archive/archiver.hpp"
 #include "runtime/serve.hpp"
 #include "runtime/store_threads.hpp"
 #include "store/as_member.hpp"

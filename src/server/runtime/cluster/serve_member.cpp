@@ -3,14 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "net/threads.hpp"
-#include "runtime/archive_watch.hpp"
+#include "runtime/archive/archive_watch.hpp"
 #include "runtime/cluster/contact.hpp"
 #include "runtime/cluster/member_host.hpp"
 #include "runtime/monitor/monitor.hpp"
 #include "runtime/sizing.hpp"
-#include "runtime/stop_signals.hpp"
-#include "store/ownership.hpp"
-#include "store/posix_disk.hpp"
+#include "runtime/threads/stop_signals.hpp"
+#include "store/disk/posix_disk.hpp"
+#include "store/recovery/ownership.hpp"
 
 namespace strake::server {
 namespace {

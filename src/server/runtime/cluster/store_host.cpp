@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
-#include "core/history_signer.hpp"
+#include "core/sessions/history_signer.hpp"
 #include "core/status.hpp"
 #include "net/crypto.hpp"
 #include "store/replica/replica.hpp"

@@ -3,7 +3,7 @@
 #include "base/mutex.hpp"
 #include "cluster/member.hpp"
 #include "runtime/cluster/member_store.hpp"
-#include "runtime/listener.hpp"
+#include "runtime/listener/listener.hpp"
 
 namespace strake::server {
 

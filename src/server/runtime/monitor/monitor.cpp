@@ -13,7 +13,7 @@
 #include <nlohmann/json.hpp>
 
 #include "net/threads.hpp"
-#include "runtime/listener.hpp"
+#include "runtime/listener/listener.hpp"
 #include "runtime/monitor/metrics.hpp"
 
 namespace strake::server {

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 
 namespace strake::storage {
 namespace {

@@ -2,9 +2,9 @@
 #include <exception>
 #include <map>
 
+#include "store/disk/read_ahead.hpp"
 #include "store/log/records.hpp"
 #include "store/log/segments.hpp"
-#include "store/read_ahead.hpp"
 
 namespace strake::storage {
 

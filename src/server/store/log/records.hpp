@@ -2,7 +2,7 @@
 #include <variant>
 
 #include "base/codec.hpp"
-#include "store/log_position.hpp"
+#include "store/log/log_position.hpp"
 #include "store/store.hpp"
 
 namespace strake::storage {

@@ -2,7 +2,7 @@
 #include <atomic>
 #include <vector>
 
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 #include "store/identity.hpp"
 
 namespace strake::storage {

@@ -2,7 +2,7 @@
 #include <vector>
 
 #include "base/mutex.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 
 namespace strake::storage {
 

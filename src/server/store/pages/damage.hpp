@@ -5,8 +5,8 @@
 #include <strake/revision.hpp>
 
 #include "base/mutex.hpp"
+#include "store/pages/page_version.hpp"
 #include "store/pages/slabs.hpp"
-#include "store/replica/page_version.hpp"
 
 namespace strake::storage {
 

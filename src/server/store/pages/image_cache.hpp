@@ -6,7 +6,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "model/page.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 #include "store/pages/newest_images.hpp"
 
 namespace strake::storage {

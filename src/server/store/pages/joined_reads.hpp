@@ -1,5 +1,5 @@
 #pragma once
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 #include "store/pages/location.hpp"
 
 namespace strake::storage {

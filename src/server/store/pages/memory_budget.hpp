@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "base/heap_use.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 
 namespace strake::storage {
 

@@ -1,8 +1,8 @@
 #pragma once
 #include "store/pages/page_index.hpp"
+#include "store/pages/page_version.hpp"
 #include "store/pages/read_orders.hpp"
 #include "store/pages/second_copy.hpp"
-#include "store/replica/page_version.hpp"
 
 namespace strake::storage {
 

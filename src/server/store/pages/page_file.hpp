@@ -2,7 +2,7 @@
 #include <functional>
 
 #include "model/page.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 #include "store/identity.hpp"
 #include "store/pages/read_delay.hpp"
 #include "store/pages/slabs.hpp"

@@ -3,7 +3,7 @@
 
 #include "base/mutex.hpp"
 #include "base/time.hpp"
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace strake::storage {
 

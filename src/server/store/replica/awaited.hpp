@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/mutex.hpp"
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace strake::storage {
 

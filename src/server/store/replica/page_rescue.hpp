@@ -1,6 +1,6 @@
 #pragma once
+#include "store/pages/page_version.hpp"
 #include "store/replica/awaited.hpp"
-#include "store/replica/page_version.hpp"
 #include "store/replica/parts.hpp"
 
 namespace strake::storage {

@@ -1,6 +1,6 @@
 #pragma once
-#include "store/maintenance.hpp"
-#include "store/ownership.hpp"
+#include "store/maintenance/maintenance.hpp"
+#include "store/recovery/ownership.hpp"
 
 namespace strake::storage {
 

@@ -2,7 +2,7 @@
 
 #include "base/check.hpp"
 #include "store/log/reader.hpp"
-#include "store/revision_room.hpp"
+#include "store/space/revision_room.hpp"
 
 namespace strake::storage {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 #include "base/mutex.hpp"
-#include "store/recovery.hpp"
+#include "store/recovery/recovery.hpp"
 #include "store/replica/log_outline.hpp"
 #include "store/replica/parts.hpp"
 

@@ -1,9 +1,9 @@
 #include "store/replica/store_copy.hpp"
 
-#include "store/ballast.hpp"
-#include "store/ownership.hpp"
-#include "store/pairing.hpp"
+#include "store/disk/ballast.hpp"
+#include "store/recovery/ownership.hpp"
 #include "store/state/journal.hpp"
+#include "store/state/pairing.hpp"
 
 namespace strake {
 

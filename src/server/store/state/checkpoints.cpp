@@ -1,7 +1,7 @@
 #include "store/state/checkpoints.hpp"
 
 #include "base/probe.hpp"
-#include "store/pairing.hpp"
+#include "store/state/pairing.hpp"
 
 namespace strake::storage {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "store/read_ahead.hpp"
+#include "store/disk/read_ahead.hpp"
 
 namespace strake::storage {
 namespace {

@@ -2,7 +2,7 @@
 #include <deque>
 
 #include "base/mutex.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 #include "store/state/relocation.hpp"
 
 namespace strake::storage {

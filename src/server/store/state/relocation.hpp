@@ -1,7 +1,7 @@
 #pragma once
 #include <functional>
 
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 // Erasing frees nothing in `state`, and needs checkpoints. So while that folder cannot get room,
 // its journal, spare and new receipts are relocated to the log's, where the log can hand them its

@@ -1,8 +1,8 @@
 #pragma once
-#include "store/backlog.hpp"
-#include "store/frame.hpp"
+#include "store/disk/frame.hpp"
 #include "store/identity.hpp"
 #include "store/state/account_history.hpp"
+#include "store/state/backlog.hpp"
 
 namespace strake::storage {
 

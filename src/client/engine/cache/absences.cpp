@@ -1,0 +1,26 @@
+#include "engine/cache/absences.hpp"
+
+namespace strake::client {
+
+HeaderLock Absences::note(PageId leaf, PageId root, std::optional<tree::KeyPrint> key) {
+  if (!allowed_) return HeaderLock::pinned;
+  Leaf& noted = leaves_[leaf];
+  if (noted.header == HeaderLock::traded) return std::exchange(noted.header, HeaderLock::tradable);
+  if (!key || keys_ >= most_keys) noted.header = HeaderLock::pinned;
+  if (key && noted.header == HeaderLock::tradable) {
+    noted.root = root;
+    keys_ += noted.keys.insert(*key).second ? 1 : 0;
+  }
+  return noted.header;
+}
+
+std::optional<protocol::Trade> Absences::trade(PageId leaf, std::size_t most) {
+  if (!allowed_) return std::nullopt;
+  Leaf& noted = leaves_[leaf];
+  if (noted.header == HeaderLock::pinned || noted.keys.size() > most) return std::nullopt;
+  protocol::Trade trade{leaf, noted.root, {noted.keys.begin(), noted.keys.end()}};
+  noted = {.header = HeaderLock::traded};
+  return trade;
+}
+
+}  // namespace strake::client

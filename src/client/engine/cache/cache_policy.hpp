@@ -1,0 +1,70 @@
+#pragma once
+#include "engine/cache/neighbourhoods.hpp"
+#include "engine/cache/page_cache.hpp"
+#include "engine/cache/redo_accounts.hpp"
+#include "engine/cache/refreshes.hpp"
+#include "engine/cache/retention.hpp"
+
+namespace strake::client {
+
+// Decides what each cached copy is worth, from how often it is used and how often it changes:
+//
+//   used, and nothing near it changes   retained, so that using it takes no message
+//   used more often than it changes     tracked, and refreshed with fetches that are going anyway
+//   what changes near it is soon read   tracked, and kept whole by the redo that notices carry
+//   changed more often than it is used  untracked, so that writers no longer send notices of it
+//   changed many times for each use     for a while, not tracked even when it is fetched
+class CachePolicy {
+ public:
+  using Copy = PageCache::Copy;
+
+  explicit CachePolicy(PageCache& cache) : cache_(cache) {}
+
+  // Once for each transaction. It is `late` if that had made an exchange before it needed the page.
+  void on_use(PageId page, Copy& copy, Time now, bool late);
+  // A transaction that has made an exchange wants these objects, which are on one page. Says
+  // whether any has changed. They are `alone` if no other that the same call wants had.
+  bool on_want(std::span<const ObjectId> ids, bool alone);
+  // The reply to this request has come, so its objects needed no redo.
+  static void on_fetched(const protocol::PageRequest& request, Copy& copy);
+  void on_recall(PageId page, Time now);
+  void on_callback() { to_release_all_ |= account_.on_callback(); }
+  [[nodiscard]] bool take_wish_to_release_all() { return std::exchange(to_release_all_, false); }
+  // Before the copy is outdated, or takes the change's redo.
+  void on_change(const protocol::Change& change, Copy& copy, Time now);
+  static void on_merge(Copy& copy, Time now);
+  // Once a message has taken effect.
+  void untrack_idle(CommitNumber horizon);
+
+  [[nodiscard]] RetentionAccount& account() { return account_; }
+  [[nodiscard]] const std::vector<PageId>& wants_redo_in() const {
+    return redo_accounts_.in_credit();
+  }
+  [[nodiscard]] bool is_dependable(PageId page) const {
+    return neighbourhoods_.is_dependable(page);
+  }
+
+  // For a page that a transaction is about to fetch. There may be no copy. `in_use` says that the
+  // transaction has been counted among its users already.
+  [[nodiscard]] protocol::Keep keep_for(const protocol::PageRequest& request, Copy* copy, Time now,
+                                        bool in_use = false);
+  // Adds to the fetch's upkeep what is to go along with it, with no bases yet.
+  void add_requests(protocol::Fetch& fetch, Time now);
+
+ private:
+  [[nodiscard]] bool deserves_retaining(PageId page, const Usage& usage, unsigned uses,
+                                        Time now) const;
+  void consider_retaining(PageId page, Usage& usage, unsigned uses, Time now);
+
+  PageCache& cache_;
+  Neighbourhoods neighbourhoods_;
+  RetentionAccount account_;
+  Refreshes refreshes_;
+  RedoAccounts redo_accounts_;
+  std::vector<PageId> to_retain_;
+  std::vector<PageId> to_untrack_;
+  std::vector<PageId> to_release_;  // The first pages of neighbourhoods.
+  bool to_release_all_ = false;
+};
+
+}  // namespace strake::client

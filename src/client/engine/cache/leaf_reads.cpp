@@ -1,0 +1,35 @@
+#include "engine/cache/leaf_reads.hpp"
+
+#include "model/bucket.hpp"
+#include "model/stub.hpp"
+
+namespace strake::client {
+
+bool is_tree_node(const Page& image) {
+  return image.count() > 0 && image[0].kind == Kind::internal && !holds_chunk(image);
+}
+
+bool may_be_tree_node(const Part& part) {
+  return part.image.count() == 0 ? !part.known.is_all() : is_tree_node(part.image);
+}
+
+Unlocked unlocked_reads(const Part& part, bool has_header) {
+  if (!may_be_tree_node(part)) return Unlocked::anything;
+  // Whoever reshapes the leaf must first ask for that lock, and the answer discloses every read.
+  if (has_header) return Unlocked::keys;
+  const Page& image = part.image;
+  const bool no_upkeep_is_due = part.page_size > tree::thin_node && part.page_size <= limits::page;
+  const bool has_keys = image.lower_bound(tree::first_bucket_serial) < image.count();
+  return no_upkeep_is_due && has_keys ? Unlocked::keys : Unlocked::nothing;
+}
+
+bool is_key_at_home(const Page& leaf, Serial serial) {
+  auto bucket = serial >= tree::first_bucket_serial ? leaf.find(serial) : std::nullopt;
+  if (!bucket) return false;
+  if (leaf.serial(0) != tree::header_serial) return true;
+  Bytes high = leaf[0].bytes;
+  tree::take<PageId>(high);
+  return high.empty() || tree::take<tree::Value>(bucket->bytes).second < text_of(high);
+}
+
+}  // namespace strake::client

@@ -1,0 +1,98 @@
+#pragma once
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/connection/link.hpp"
+#include "protocol/handshake.hpp"
+
+namespace strake::client {
+
+// Decides which addresses to dial and when, until one of them gives a session.
+//
+// 1. An address has one attempt at most, and a pause that grows with each that fails.
+// 2. Attempts at different addresses run side by side, since a dead machine does not say so, and a
+//    member that may soon lead keeps the Hello waiting.
+// 3. The session's attempt ends only when the client says so, whatever becomes of the others.
+// 4. The URL's addresses are kept for good. Others last until the primary lists the cluster without
+//    them.
+// 5. A server of a later generation may be a trial of a restore, so it gets no session while the
+//    cluster serves.
+class Search {
+ public:
+  using Attempt = Link::Attempt;
+
+  // `generation` is the cluster's, if the URL is one's.
+  Search(Link& link, const std::vector<std::string>& addresses,
+         std::optional<std::uint64_t> generation);
+
+  // Makes the attempts that are due, and gives up those that have taken too long.
+  void advance(Time now);
+  // Dials the member that is about to take over, so that its Hello is waiting there by then.
+  void anticipate(const std::string& successor, Time now);
+  // Ends all attempts but the session's and that one.
+  void suspend(Time now);
+
+  void on_greeted(Attempt attempt, Time now);
+  void on_members(Attempt attempt, const protocol::Members& members, Time now);
+  // Whether the server that welcomes this attempt is of an earlier generation than is known.
+  [[nodiscard]] bool is_superseded(Attempt attempt);
+  // Whether it is of a later one, and the known cluster has yet to show that it does not serve.
+  [[nodiscard]] bool is_premature(Attempt attempt, Time now);
+  // It is the session's from now on, and all others end. Gives the time of its Hello.
+  [[nodiscard]] Time on_welcome(Attempt attempt);
+  // These two may be called again if they throw. The second is for the session's attempt or, if
+  // there is none, for all.
+  void on_failure(Attempt attempt, const protocol::Failure& why, Time now);
+  void give_up(const protocol::Failure& why, Time now);
+
+  [[nodiscard]] bool under_way(Attempt attempt) const;
+  // Zero if there is no session.
+  [[nodiscard]] Attempt session() const { return session_; }
+  [[nodiscard]] bool has_alternatives() const { return servers_.size() > 1; }
+  // How many sessions have begun at another address than the one before.
+  [[nodiscard]] std::uint64_t moves() const { return moves_; }
+  // Why there is no session. It is `denied` only if waiting is of no use.
+  [[nodiscard]] protocol::Failure trouble() const;
+
+ private:
+  struct Server {
+    std::string address;
+    bool in_url = false;
+    Attempt attempt = 0;  // Zero if there is none.
+    Time due;             // When to give up the attempt, or to make the next.
+    unsigned failures = 0;
+    bool had_last_session = false;
+
+    // Of the latest attempt.
+    std::optional<Time> greeted;
+    bool is_member = false;
+    std::uint64_t generation = 0;
+
+    std::optional<protocol::Failure> trouble;  // The last, since the last session began.
+    bool impostor = false;                     // That was the wrong key.
+    bool in_cluster = false;                   // It may be a member of the known generation.
+  };
+
+  [[nodiscard]] Server& server_of(Attempt attempt);
+  // Adds it if it is new. Null if there is no room.
+  Server* learn(const std::string& address, Time due);
+  void dial(Server& server, Time now);
+  void hang_up(Server& server);
+  void pause(Server& server, Time now);
+
+  Link& link_;
+  std::vector<Server> servers_;
+  std::optional<std::uint64_t> generation_;  // Nothing until a cluster is known of.
+  Time cluster_given_up_ = Time::min();      // Set by a welcome from a later generation.
+  Attempt last_attempt_ = 0;
+  Attempt session_ = 0;
+  Attempt anticipated_ = 0;
+  std::uint64_t moves_ = 0;
+};
+
+// A random time below `first`, doubled `doublings` times, and below `longest`.
+[[nodiscard]] Duration jitter(std::uint64_t random, Duration first, unsigned doublings,
+                              Duration longest);
+
+}  // namespace strake::client

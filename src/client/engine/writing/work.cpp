@@ -1,0 +1,388 @@
+#include "engine/writing/work.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "base/check.hpp"
+#include "model/limits.hpp"
+
+namespace strake::client {
+namespace {
+
+using protocol::Cause;
+
+// Creating leaves a page room to grow. Creating near a neighbour may spill it a little.
+constexpr std::size_t load_limit = limits::page * 9 / 10;
+constexpr std::size_t near_limit = limits::page * 3 / 2;
+constexpr std::size_t most_adopted_pages = 16384;
+constexpr std::size_t most_remote_descents = 8;
+
+protocol::Begin introduce(const Lineage& lineage, Time now) {
+  check_label(lineage.label);
+  return {.age = now - lineage.born.value_or(now),
+          .retries = lineage.retries,
+          .yields = lineage.yields,
+          .label = lineage.label,
+          .last_loss = lineage.last_loss,
+          .queues = lineage.queues};
+}
+
+}  // namespace
+
+Work::Work(Client& client) : client_(client), participant_(client, std::nullopt) {}
+
+Work::Work(Client& client, Lineage lineage)
+    : client_(client),
+      participant_(client, introduce(lineage, client.now())),
+      id_given_(lineage.id.has_value()),
+      contested_(std::move(lineage.contested)),
+      reservation_(std::move(lineage.reservation)),
+      to_reserve_(!reservation_.empty()) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  // Adoptions can be forgotten only along with every id that they might concern.
+  if (client.current_->ids.adopted_pages() > most_adopted_pages &&
+      client.current_->session.open_updates() == 1) {
+    client.current_->ids.start_afresh();
+  }
+  pool_generation_ = client.current_->ids.generation();
+  participant_.footprint().writes = &writes_;
+  id_ = lineage.id ? *lineage.id : client.next_id();
+  if (id_given_) client.require_unused(lock, id_);
+}
+
+Work::~Work() {
+  if (open_pages_.empty() && orders_.empty()) return;
+  const Lock lock = participant_.lock();
+  Client::Current* current = participant_.current();
+  if (current != nullptr && current->ids.generation() == pool_generation_) {
+    client_.contain([&]() STRAKE_REQUIRES(client_mutex) {
+      for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
+      orders_.bequeath(current->ids);
+    });
+  }
+}
+
+std::optional<Object> Work::find_in_update(ObjectId id) {
+  if (to_reserve_) take_reservation();
+  if (const auto* write = writes_.find(id))
+    return write->adds ? find_sum(id, *write) : lend(*write);
+  return std::erase(contested_, id) > 0 ? reader_.find_for_update(id) : reader_.find(id);
+}
+
+std::optional<Object> Work::find_for_update(ObjectId id) {
+  if (to_reserve_) take_reservation();
+  if (const auto* write = writes_.find(id))
+    return write->adds ? find_sum(id, *write) : lend(*write);
+  return reader_.find_for_update(id);
+}
+
+std::optional<Object> Work::peek(ObjectId id) {
+  if (to_reserve_) take_reservation();
+  if (const auto* write = writes_.find(id); write != nullptr && !write->adds) return lend(*write);
+  return reader_.peek(id);
+}
+
+std::optional<Object> Work::peek_anew(ObjectId id) {
+  if (const auto* write = writes_.find(id)) return lend(*write);
+  return reader_.peek(id, /*anew=*/true);
+}
+
+std::optional<Object> Work::lend(const WriteSet::Write& write) {
+  if (write.kind && write.lent_after != releases_) {
+    lent_.push_back(write.bytes);
+    write.lent_after = releases_;
+  }
+  return write.object();
+}
+
+bool Work::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
+  if (to_reserve_) take_reservation();
+  // Sharing a contested object first would bring back the deadlock that made it so.
+  for (const ObjectId id : std::vector(contested_)) {
+    if (std::ranges::find(ids, id) != ids.end()) std::ignore = find(id);
+  }
+  if (!writes_.may_cover()) return reader_.prefetch(ids, page_bytes);
+  SmallVector<ObjectId, 2> shared;
+  std::ranges::remove_copy_if(ids, std::back_inserter(shared),
+                              [&](ObjectId id) { return writes_.covers(page_of(id)); });
+  return !shared.empty() && reader_.prefetch({shared.data(), shared.size()}, page_bytes);
+}
+
+bool Work::may_descend_remotely() {
+  return (!is_view() || writes_.empty()) && remote_descents_ < most_remote_descents &&
+         with_known_trees([&](KnownTrees& known) { return known.may_any_be_busy(client_.now()); });
+}
+
+std::optional<PageId> Work::lock_in_leaf(PageId from, tree::Key key, Serial bucket) {
+  if (to_reserve_) take_reservation();
+  ++remote_descents_;
+  const auto leaf = reader_.lock_in_leaf(from, key, bucket);
+  if (leaf) remote_leaves_.push_back(*leaf);
+  return leaf;
+}
+
+std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk,
+                                   std::size_t page_bytes) {
+  std::vector<PageId> shared(pages.begin(), pages.end());
+  std::erase_if(shared, [&](PageId page) { return writes_.covers(page); });
+  std::vector<Page> committed = reader_.read_pages(shared, bulk, page_bytes);
+  std::vector<Page> images;
+  images.reserve(pages.size());
+  for (auto next = committed.begin(); const PageId page : pages) {
+    images.push_back(with_changes(page, writes_.covers(page) ? Page() : std::move(*next++)));
+  }
+  return images;
+}
+
+protocol::Inventory Work::inventory(bool credentials) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  const auto call =
+      participant_.ask(protocol::AskInventory{participant_.footprint().key, credentials});
+  return std::move(expect<protocol::Inventory>(participant_.await(lock, *call)));
+}
+
+protocol::BackupDate Work::note_backup(protocol::BackupStage stage) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  const auto call = participant_.ask(protocol::NoteBackup{participant_.footprint().key, stage});
+  return expect<protocol::BackupDate>(participant_.await(lock, *call));
+}
+
+void Work::check_chunks(std::span<const PageId> pages) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  const auto call = participant_.ask(protocol::CheckChunks{{pages.begin(), pages.end()}});
+  std::ignore = expect<protocol::Done>(participant_.await(lock, *call));
+}
+
+AsidePages Work::aside(std::optional<PageId> page) {
+  Lock lock = participant_.lock();
+  participant_.raise_failure();
+  const auto call = participant_.ask(protocol::AskAside{page});
+  return std::move(expect<AsidePages>(participant_.await(lock, *call)));
+}
+
+void Work::release() {
+  lent_.clear();
+  ++releases_;
+  reader_.release();
+}
+
+void Work::put(ObjectId id, Kind kind, Bytes bytes) {
+  check(bytes.size() <= limits::stored_object, "larger objects are stored in chunks");
+  write(page_of(id), {serial_of(id), kind, Buffer::copy(bytes)});
+}
+
+void Work::erase(ObjectId id) { write(page_of(id), {serial_of(id)}); }
+
+void Work::erase_lost(PageId page, const Page& known) {
+  std::ignore = read_page(page);  // This locks all of it.
+  if (known.count() == 0) erase(object_id(page, 0));
+  for (const Object& object : known.objects()) {
+    put(object_id(page, object.serial), object.kind, object.bytes);
+  }
+  writes_.clear_beneath(page);
+}
+
+void Work::write(PageId page, WriteSet::Write write) {
+  const ObjectId id = object_id(page, write.serial);
+  const Lock lock = participant_.lock();
+  std::ignore = writable();
+  if (!write.adds && !client_.sizes_for_adding_.empty()) client_.sizes_for_adding_.erase(id);
+  const std::optional<Object> committed = reader_.locked(id);
+  const bool first = writes_.set(page, std::move(write), committed);
+  participant_.footprint().wrote = has_written_ = true;
+  if (!first || !committed) return;
+  rewritten_.push_back(id);
+  participant_.footprint().undisclosed_writes.push_back(id);
+  participant_.note_news();
+}
+
+IdPool& Work::writable() {
+  Footprint& footprint = participant_.footprint();
+  if (footprint.overruled) footprint.fail(*footprint.overruled);
+  participant_.raise_failure();
+  return client_.current_->ids;
+}
+
+void Work::intend_to_write() {
+  const Lock lock = participant_.lock();
+  std::ignore = writable();
+  participant_.footprint().wrote = true;
+}
+
+HeaderLock Work::note_absence(PageId leaf, PageId root, std::optional<tree::KeyPrint> key) {
+  if (is_view() || writes_.covers(leaf)) return HeaderLock::pinned;
+  const Lock lock = participant_.lock();
+  Footprint& footprint = participant_.footprint();
+  const Footprint::Hold* hold = find_in(footprint.holds, leaf);
+  return footprint.absences.note(leaf, root,
+                                 hold != nullptr && hold->locked.is_all() ? std::nullopt : key);
+}
+
+bool Work::may_trade(PageId leaf) {
+  const Lock lock = participant_.lock();
+  const Footprint& footprint = participant_.footprint();
+  const Footprint::Hold* hold = find_in(footprint.holds, leaf);
+  return hold != nullptr && !hold->locked.is_all() && !footprint.absences.is_pinned(leaf) &&
+         !writes_.covers(leaf);
+}
+
+void Work::check_writable() {
+  const Lock lock = participant_.lock();
+  std::ignore = writable();
+}
+
+std::size_t Work::page_size(PageId page) {
+  const Lock lock = participant_.lock();
+  return std::max<std::ptrdiff_t>(
+      static_cast<std::ptrdiff_t>(reader_.known_size(page)) + writes_.growth(page), 0);
+}
+
+template <class Next>
+ObjectId Work::take_id(Next next) {
+  ObjectId id = next();
+  while (!adopted_.empty() && adopted_.contains(id)) id = next();
+  return taken_.emplace_back(id);
+}
+
+ObjectId Work::place(FileId file, std::size_t size) {
+  return take_id([&] { return next_in(file, size); });
+}
+
+ObjectId Work::place_near(ObjectId neighbour, std::size_t size) {
+  return take_id([&] { return next_near(neighbour, size); });
+}
+
+ObjectId Work::reserve(FileId file, std::size_t size) {
+  const ObjectId id = place(file, size);
+  taken_.pop_back();
+  const Lock lock = participant_.lock();
+  writable().note_reserved(id, file);
+  return id;
+}
+
+std::optional<FileId> Work::take_reserved(ObjectId id) {
+  const Lock lock = participant_.lock();
+  const std::optional<FileId> file = writable().take_reserved(id);
+  if (file) participant_.footprint().presumed_free[page_of(id)].add(serial_of(id));
+  return file;
+}
+
+void Work::roll_back(WriteSet::Mark mark) {
+  fingers_.lift();
+  writes_.roll_back(mark);
+  while (!taken_.empty() && writes_.find(taken_.back()) == nullptr) taken_.pop_back();
+}
+
+void Work::adopt(ObjectId id) {
+  // An id that it has erased itself was in use, or was taken here and is checked as such.
+  if (writes_.find(id) != nullptr || adopted_.contains(id)) return;
+  const Lock lock = participant_.lock();
+  std::ignore = writable();
+  // A new object has no lock, so the server cannot see that this would defeat its creator.
+  for (const Footprint* outer : client_.current_->session.updates_run_by(client_.link_->thread())) {
+    if (outer->writes->find(id) == nullptr) continue;
+    throw Misuse(fmt::format("an update that encloses this one has already used id {}",
+                             fmt::underlying(id)));
+  }
+  adopted_.insert(id);
+  if (ObjectSet* presumed = find_in(participant_.footprint().presumed_free, page_of(id)))
+    presumed->remove({serial_of(id), serial_of(id)});
+  participant_.footprint().undisclosed_adoptions.push_back(id);
+  participant_.note_news();
+}
+
+void Work::check_taken_ids() {
+  IdPool& ids = client_.current_->ids;
+  if (ids.adopted_pages() == 0) return;
+  const auto lost = std::ranges::find_if(taken_, [&](ObjectId id) {
+    return ids.is_adopted(id) && !adopted_.contains(id) && writes_.find(id) != nullptr;
+  });
+  if (lost == taken_.end()) return;
+  // The ids that follow it may have gone the same way.
+  ids.drain();
+  open_pages_.clear();
+  participant_.footprint().fail(protocol::lost_to_adoption(*lost));
+  participant_.raise_failure();
+}
+
+ObjectId Work::next_in(FileId file, std::size_t size) {
+  const std::size_t footprint = Page::footprint(size);
+  OpenPage* open = find_in(open_pages_, file);
+  if (open == nullptr) {
+    const Lock lock = participant_.lock();
+    if (const auto borrowed = writable().borrow(file)) open = &(open_pages_[file] = *borrowed);
+  }
+  if (open == nullptr || open->size + footprint > load_limit) {
+    const OpenPage page = open_page(file);
+    open = &(open_pages_[file] = page);
+  }
+  return open->take_id(footprint);
+}
+
+ObjectId Work::next_near(ObjectId neighbour, std::size_t size) {
+  const PageId page = page_of(neighbour);
+  const bool fits = page_size(page) + Page::footprint(size) <= near_limit;
+  for (auto& [file, open] : open_pages_) {
+    if (open.page != page) continue;
+    if (!fits || open.taken == fresh_serials) return next_in(FileId{file}, size);
+    return open.take_id(Page::footprint(size));
+  }
+  if (!fits) return next_in(file_of(page), size);
+  Lock lock = participant_.lock();
+  std::optional<Serial> serial = writable().take_serial(page);
+  if (!serial) {
+    take_serials(lock, page);
+    serial = writable().take_serial(page);
+  }
+  lock.unlock();
+  return serial ? object_id(page, *serial) : next_in(file_of(page), size);
+}
+
+FileId Work::file_of(PageId page) {
+  for (Lock lock = participant_.lock();; take_serials(lock, page)) {
+    if (const auto file = writable().file_of(page)) return *file;
+  }
+}
+
+void Work::take_serials(Lock& lock, PageId page) {
+  const auto call = orders_.take(extent_of(page));
+  const auto& serials = expect<protocol::Serials>(participant_.await(lock, *call));
+  writable().add_serials(extent_of(page), serials);
+}
+
+FileId Work::take_pages(Lock& lock, protocol::TakePages request) {
+  const auto call = client_.ask(request);
+  const auto& pages = expect<protocol::FreshPages>(participant_.await(lock, *call));
+  writable().add_pages(pages);
+  return pages.file;
+}
+
+OpenPage Work::open_page(FileId file) {
+  for (Lock lock = participant_.lock();;) {
+    if (const auto page = writable().take_page(file)) {
+      // An id on a user's page may reach another transaction before this one ends.
+      if (is_system(file)) writes_.add_private(page->page);
+      return *page;
+    }
+    take_pages(lock, {file, writable().appetite(file)});
+  }
+}
+
+FileId Work::new_file() {
+  Lock lock = participant_.lock();
+  std::ignore = writable();
+  return take_pages(lock, {.count = 1});
+}
+
+Serial Work::id_origin() {
+  const Lock lock = participant_.lock();
+  return writable().id_origin();
+}
+
+}  // namespace strake::client

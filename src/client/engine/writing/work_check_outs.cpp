@@ -1,0 +1,149 @@
+// How a Work's commit relies on the check-outs that its connection has taken.
+#include <sstream>
+
+#include <fmt/format.h>
+#include <strake/errors.hpp>
+
+#include "engine/writing/work.hpp"
+
+namespace strake::client {
+namespace {
+
+TakenCheckOuts::Cover written_by(std::span<const Redo> parts) {
+  TakenCheckOuts::Cover written;
+  for (const Redo& part : parts) {
+    for (const PageRedo& redo : part.pages()) {
+      written.objects[redo.page].add(redo.blind ? ObjectSet::all() : redo.objects);
+    }
+  }
+  return written;
+}
+
+}  // namespace
+
+bool Work::requires_check_out(CheckOutNumber number) const {
+  return check_out_terms_ && std::ranges::count(check_out_terms_->strictly_required(), number) > 0;
+}
+
+TakenCheckOuts::Cover Work::unvouched(Lock& lock, std::span<const Redo> parts) {
+  TakenCheckOuts& taken = client_.check_outs_;
+  TakenCheckOuts::Cover written = written_by(parts);
+  if (!check_out_terms_) return written;
+  const auto required = check_out_terms_->strictly_required();
+  const auto not_required = [&] {
+    client_mutex.assume_held();
+    auto near = taken.near(written);
+    std::erase_if(near, [&](const auto* one) { return requires_check_out(one->number); });
+    return near;
+  };
+  if (not_required().empty()) return {};
+  if (!std::ranges::all_of(required, std::bind_front(&TakenCheckOuts::cover_of, &taken))) {
+    taken.keep(client_.insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{}), required);
+  }
+  HashSet<FileId> files;
+  bool any_own_file = false;
+  for (const CheckOutNumber number : required) {
+    const TakenCheckOuts::Cover* cover = taken.cover_of(number);
+    if (cover == nullptr) continue;
+    files.insert(cover->files.begin(), cover->files.end());
+    any_own_file = any_own_file || (!cover->files.empty() && taken.find(number) != nullptr);
+    for (auto& [page, objects] : written.objects) {
+      if (const auto* named = find_in(cover->objects, page)) objects = objects.without(*named);
+    }
+  }
+  // To learn a page's file may take a round trip.
+  const auto may_refuse = [&](const auto* one) {
+    return one->lost || (any_own_file && TakenCheckOuts::overlap(one->cover, written));
+  };
+  if (!files.empty() && std::ranges::any_of(not_required(), may_refuse)) {
+    for (auto& [page, objects] : written.objects) {
+      if (files.contains(client_.file_of(lock, page))) objects = {};
+    }
+  }
+  erase_if(written.objects, [](const auto& page) { return page.second.empty(); });
+  return written;
+}
+
+void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
+  TakenCheckOuts& taken = client_.check_outs_;
+  if (taken.empty()) return;
+  if (check_out_terms_ && check_out_terms_->change) {  // It writes nothing, and is rerun unseen.
+    for (const CheckOutNumber number : taken.next_to_review()) check_out_terms().rely_on(number);
+    return;
+  }
+  const TakenCheckOuts::Cover written = unvouched(lock, parts);
+  settle_check_outs(lock, written);
+  std::vector<CheckOutNumber> numbers;
+  for (const auto* near : taken.near(written)) {
+    if (!near->lost && !requires_check_out(near->number)) numbers.push_back(near->number);
+  }
+  std::ranges::sort(numbers);
+  // These are known to have ended, so the server is asked only about those that do cover a write.
+  std::erase_if(numbers, [&](CheckOutNumber number) {
+    client_mutex.assume_held();
+    const auto* one = taken.find(number);
+    if (one == nullptr) return true;
+    return one->has_ended() && !client_.covered(lock, TakenCheckOuts::Taken(*one), written.objects);
+  });
+  if (numbers.size() > protocol::CheckOutTerms::most_relied_on) {
+    throw LimitExceeded(
+        "this connection has taken too many check-outs that others checked in: connect again");
+  }
+  for (const CheckOutNumber number : numbers) check_out_terms().rely_on(number);
+  check_lost_check_outs(lock, written);
+  participant_.raise_failure();
+}
+
+void Work::settle_check_outs(Lock& lock, const TakenCheckOuts::Cover& written) {
+  TakenCheckOuts& taken = client_.check_outs_;
+  std::vector<std::pair<CheckOutNumber, TransactionId>> doubts;
+  for (const auto* near : taken.near(written)) {
+    if (near->doubt) doubts.emplace_back(near->number, *near->doubt);
+    for (const TransactionId& id : near->check_ins) doubts.emplace_back(near->number, id);
+  }
+  for (const auto& [number, id] : doubts) {
+    const std::optional<Verdict> verdict = client_.verdict_if_any(lock, id);
+    auto* settled = taken.find(number);
+    if (settled == nullptr) continue;
+    const bool of_take = settled->doubt == id;
+    if (!of_take && std::erase(settled->check_ins, id) == 0) continue;
+    if (of_take) settled->doubt.reset();
+    if (verdict && verdict->outcome == (of_take ? Outcome::aborted : Outcome::committed))
+      taken.remove(number);
+  }
+}
+
+void Work::check_lost_check_outs(Lock& lock, const TakenCheckOuts::Cover& written) {
+  std::vector<TakenCheckOuts::Taken> lost;
+  for (const auto* near : client_.check_outs_.near(written)) {
+    if (near->lost) lost.push_back(*near);
+  }
+  for (const TakenCheckOuts::Taken& one : lost) {
+    const auto object = client_.covered(lock, one, written.objects);
+    if (!object) continue;
+    if (auto* taken = client_.check_outs_.find(one.number)) taken->told = true;
+    throw ClaimLost(fmt::format("check-out {} has ended, so others may have changed object {}; "
+                                "check it out again, read it again and merge",
+                                one.number, fmt::underlying(*object)),
+                    *object);
+  }
+}
+
+void Work::note_lost_check_out(Lock& lock, protocol::Failure& refusal,
+                               std::span<const Redo> parts) {
+  if (refusal.cause != protocol::Cause::claim_lost || refusal.holder.empty()) return;
+  std::istringstream numbers(refusal.holder);
+  numbers.imbue(std::locale::classic());
+  for (CheckOutNumber number = 0; numbers >> number;) {
+    const bool required = requires_check_out(number);  // Then the refusal is thrown as it is.
+    if (auto* ended = client_.check_outs_.find(number))
+      (required ? ended->told : ended->lost) = true;
+    if (required) return;
+  }
+  check_lost_check_outs(lock, unvouched(lock, parts));
+  refusal = {protocol::Cause::conflict,
+             "a check-out has ended, though it covered none of this; run this again"};
+  participant_.footprint().failure = refusal;  // A Loss may have brought it first.
+}
+
+}  // namespace strake::client

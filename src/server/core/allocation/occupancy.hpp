@@ -1,0 +1,58 @@
+#pragma once
+#include <bitset>
+#include <map>
+#include <set>
+
+#include "core/allocation/space_map.hpp"
+#include "store/store.hpp"
+
+namespace strake::core {
+
+// Which of the users' pages are empty or have room, so that scans skip the first and new objects
+// fill both. It lives in memory only, and asks the store about a page when a start or an erase has
+// put it in doubt. Each request asks about a bounded number, and treats the rest as full.
+//
+// 1. A page is called empty only if it is, from its last commit through the visible state.
+// 2. A vacancy is a hint: it comes with new serials, so filling one twice only makes a large page.
+class Occupancy {
+ public:
+  Occupancy(SpaceMap& space, Store& store);
+
+  // Call before the commit becomes visible.
+  void on_commit(const PageRedo& redo);
+  // The file's pages in a state that is, or was, visible.
+  [[nodiscard]] protocol::PageList list(FileId file, CommitNumber state);
+
+  // Up to `count` pages of `file` with room in them or, failing that, as SpaceMap::take_pages. The
+  // session has used up what it was given for this file before.
+  [[nodiscard]] std::optional<protocol::FreshPages> take_pages(std::uint64_t session,
+                                                               std::optional<FileId> file,
+                                                               std::uint32_t count);
+  // What the session was last given may be unused.
+  void on_session_end(std::uint64_t session);
+
+ private:
+  using Pages = std::bitset<extent_pages>;
+
+  struct Marks {
+    Pages empty;
+    Pages occupied;  // Taken to be so, which is always safe.
+    Pages roomy;     // May have room.
+    Pages held;      // A session is filling them.
+  };
+
+  [[nodiscard]] Marks& marks_of(ExtentIndex extent);
+  void suspect(PageId page);
+  // Nothing if that would take the disk, or if the page is damaged.
+  [[nodiscard]] std::optional<std::size_t> gauge(PageId page, std::size_t& budget);
+  [[nodiscard]] bool is_empty(PageId page, CommitNumber state, std::size_t& budget);
+  [[nodiscard]] std::vector<protocol::Vacancy> find_vacancies(FileId file, std::uint32_t count);
+
+  SpaceMap& space_;
+  Store& store_;
+  std::vector<Marks> marks_;                        // By extent.
+  std::set<std::pair<FileId, ExtentIndex>> roomy_;  // Those with any such page.
+  std::map<std::pair<std::uint64_t, FileId>, std::vector<PageId>> held_;  // By session.
+};
+
+}  // namespace strake::core

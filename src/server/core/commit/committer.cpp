@@ -1,0 +1,531 @@
+#include "core/commit/committer.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include <fmt/format.h>
+
+#include "base/check.hpp"
+#include "base/codec.hpp"
+#include "base/probe.hpp"
+#include "core/commit/add_check.hpp"
+#include "model/revision.hpp"
+#include "model/sequence.hpp"
+#include "store/commit/handover.hpp"
+
+namespace strake::core {
+namespace {
+
+using Phase = Transaction::Phase;
+
+constexpr Duration admission_retry = 1ms;
+
+Failure overloaded() { return {Cause::unavailable, "the server is overloaded; try again shortly"}; }
+
+Failure failure_for(Admission admission) {
+  if (admission == Admission::disk_full) {
+    return {Cause::storage_full, "the server's disk is full; free some space and try again"};
+  }
+  if (admission == Admission::page_too_large) {
+    return {Cause::limit_exceeded,
+            "a page would outgrow its limit; create objects near fewer others"};
+  }
+  if (admission == Admission::disk_failing) {
+    return {Cause::unavailable, "the server's disk fails to read; try again shortly"};
+  }
+  if (admission == Admission::page_damaged) {
+    return {Cause::corrupt,
+            "it changes part of an object or index that is damaged on the server's disk; see "
+            "`strake status`"};
+  }
+  return overloaded();
+}
+
+// What is set aside stays in memory and in every checkpoint, and giving it up is final.
+std::optional<Failure> refusal_of_orders(const PageRedo& redo, Role role, const SpaceMap& space) {
+  if (redo.page == revision_orders)
+    return Failure{Cause::denied, "only the server writes revisions"};
+  if (redo.page != set_aside_orders && redo.page != give_up_orders) return std::nullopt;
+  if (role != Role::administrator) return only_administrators();
+  if (redo.page == give_up_orders) return std::nullopt;
+  for (const auto [first, last] : redo.objects.ranges()) {
+    for (std::uint64_t page = first; page <= last; ++page) {
+      if (redo.clears || !space.issued(object_id(static_cast<PageId>(page), 0))) {
+        return Failure{Cause::misuse, "only pages that were handed out can be set aside"};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Failure> claim_against(const Redo& part, SessionId writer, const ClaimTable& claims) {
+  if (!claims.may_obstruct()) return std::nullopt;
+  const ObjectSet all = ObjectSet::all();
+  for (const PageRedo& redo : part.pages()) {
+    if (auto claimed = claims.obstacle(writer, redo.page, redo.clears ? all : redo.objects))
+      return claimed;
+  }
+  return std::nullopt;
+}
+
+// For a transaction whose newest part, of `bytes`, has yet to be added.
+std::size_t leading_bytes(const Transaction& transaction, std::size_t bytes) {
+  return transaction.redo_bytes + (transaction.phase == Phase::running ? bytes : 0);
+}
+
+// One update adds far less than the limit to a leaf, so others' keys have filled it. The next run
+// finds it split, or splits it.
+Failure failure_for_full_page(std::span<const Redo> parts, Store& store, const SpaceMap& space) {
+  std::vector<PageId> full;
+  for (const Redo& part : parts)
+    std::ranges::copy(store.unmeasured(part), std::back_inserter(full));
+  const auto is_leaf = [&](PageId page) {
+    return page != check_out_page && space[extent_of(page)].file == tree_file;
+  };
+  if (!full.empty() && std::ranges::none_of(full, is_leaf)) {
+    return failure_for(Admission::page_too_large);
+  }
+  return {Cause::conflict, "others were adding too many keys beside its own; run it again"};
+}
+
+}  // namespace
+
+Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
+                     Transactions& transactions, Callbacks& callbacks, Publisher& publisher,
+                     const ClaimTable& claims, CheckOuts& check_outs, const SpaceMap& space,
+                     Time now)
+    : settings_(settings),
+      store_(store),
+      sessions_(sessions),
+      transactions_(transactions),
+      callbacks_(callbacks),
+      publisher_(publisher),
+      claims_(claims),
+      check_outs_(check_outs),
+      space_(space),
+      opens_at_(store.epochs().size() > 1 && !settings.old_leases_ended
+                    ? now + settings.read_lease_with_margin()
+                    : now),
+      last_commit_(publisher.witness().commit),
+      aside_(transactions, admission_retry) {}
+
+// S2: all that could keep redo from applying is checked before the log.
+std::optional<Failure> Committer::refusal(const Transaction& transaction, const Redo& part,
+                                          Time now) const {
+  if (part.size() > 0 && sessions_.find(transaction.session)->peer.role == Role::read_only) {
+    return read_only_account();
+  }
+  if (transaction.redo_bytes + part.size() > limits::transaction_redo + limits::upload_tails) {
+    return Failure{Cause::limit_exceeded, fmt::format("a transaction may write {} MiB; split it up",
+                                                      limits::transaction_redo / limits::mib)};
+  }
+  for (const PageRedo& redo : part.pages()) {
+    if (auto refused = refusal_of_stray_adds(redo, space_)) return refused;
+  }
+  const bool follows = transaction.parts.empty() || part.size() == 0 ||
+                       transaction.parts.back().pages().back().page < part.pages().front().page;
+  const bool issued =
+      std::ranges::all_of(part.pages(), [&](const PageRedo& page) { return space_.issued(page); });
+  if (!follows || !issued) {
+    return Failure{Cause::misuse,
+                   "the redo is out of order, or names ids that were never handed out"};
+  }
+  const Role role = sessions_.find(transaction.session)->peer.role;
+  for (const PageRedo& redo : part.pages()) {
+    if (auto refused = refusal_of_orders(redo, role, space_)) return refused;
+  }
+  // Before its locks can overrule the holder.
+  if (auto claimed = claim_against(part, transaction.session, claims_)) return claimed;
+  const Queue& queue = store_.is_large(leading_bytes(transaction, part.size())) ? large_ : small_;
+  if (!queue.empty() && now - queue.front().since > settings_.longest_throttle) {
+    probe<"commit refused under load">();
+    return overloaded();
+  }
+  return std::nullopt;
+}
+
+// S6. Room is taken back from large commits that have stalled, and from a session whose several
+// have more than a quarter of it. Others keep theirs, or large commits would keep aborting each
+// other.
+bool Committer::make_room(const Transaction& transaction, std::size_t bytes, Time now) {
+  const std::size_t room = settings_.waiting_redo_bytes;
+  const std::size_t leading = leading_bytes(transaction, bytes);
+  // Large commits begin like small ones, so half of the reserve is only for those of one part.
+  const std::size_t reserve = leading == 0 ? room / 16 : room / 32;
+  const std::size_t limit = store_.is_large(leading) ? room : room + reserve;
+  const auto fits = [&] { return transactions_.redo_bytes() + bytes <= limit; };
+  if (fits()) return true;
+  std::vector<Transaction*> senders;
+  HashMap<SessionId, std::size_t> received{{transaction.session, bytes}};
+  for (const auto& [id, other] : transactions_.all()) {
+    if (other->phase != Phase::running || other->parts.empty()) continue;
+    received[other->session] += other->redo_bytes;
+    if (other.get() != &transaction) senders.push_back(other.get());
+  }
+  std::ranges::sort(senders, std::greater(), &Transaction::redo_bytes);
+  const std::size_t share = std::max(room / 4, received.at(transaction.session));
+  for (Transaction* sender : senders) {
+    std::size_t& total = received.at(sender->session);
+    if (now <= sender->next_part_due && total <= std::max(share, sender->redo_bytes)) continue;
+    total -= sender->redo_bytes;
+    transactions_.abort(*sender, {Cause::unavailable,
+                                  "the server needed the room of this commit, which was slow to "
+                                  "arrive or one of many large ones; try again"});
+    if (fits()) return true;
+  }
+  return false;
+}
+
+bool Committer::add_part(Transaction& transaction, Redo part, Time now) {
+  std::optional<Failure> failure = refusal(transaction, part, now);
+  if (!failure && !make_room(transaction, part.size(), now)) failure = overloaded();
+  if (failure) {
+    transactions_.abort(transaction, *failure);
+    return false;
+  }
+  const Duration earned = settings_.part_pace *
+                          static_cast<std::int64_t>(std::min(part.size(), limits::redo_part)) /
+                          static_cast<std::int64_t>(limits::redo_part);
+  transaction.next_part_due =
+      std::min(std::max(transaction.next_part_due, now) + earned, now + settings_.part_pace);
+  // So that any read is under way by its turn. But adds are checked against what is read, so that
+  // must follow their X locks.
+  if (std::ranges::none_of(part.pages(), &PageRedo::adds)) {
+    std::ignore = store_.check_readable(part, transaction.page_checks);
+  }
+  if (part.size() > 0) transactions_.add_part(transaction, std::move(part));
+  return true;
+}
+
+bool Committer::commit(Transaction& transaction, MessageNumber request, protocol::Commit commit,
+                       Time now) {
+  transaction.phase = Phase::committing;
+  transaction.commit_request = request;
+  transaction.commit_id = {store_.history(), store_.epochs().back().id, transaction.session,
+                           commit.sequence};
+  if (commit.check_outs) {
+    if (commit.check_outs->change) transaction.pages.push_back(check_out_page);
+    transaction.pending.weight += encoded_size(*commit.check_outs);
+    transaction.check_outs =
+        std::make_unique<Transaction::CheckOuts>(std::move(*commit.check_outs));
+  }
+  if (commit.revision) {
+    transaction.pages.push_back(revision_orders);
+    transaction.revision = std::make_unique<protocol::RevisionChange>(std::move(*commit.revision));
+  }
+  if (!add_part(transaction, std::move(commit.last_part), now)) return false;
+  if (transaction.parts.empty()) transaction.parts.emplace_back();
+
+  Transaction::Step step;
+  transaction.for_each_page([&](const PageRedo& redo) { transaction.pages.push_back(redo.page); });
+  step.wanted.reserve(transaction.pages.size());
+  transaction.for_each_page([&](const PageRedo& redo) {
+    step.wanted.push_back({Granule::of(redo.page), Lock::to_commit(redo)});
+  });
+  transaction.stop_dating_grants();
+  if (transactions_.add_step(transaction, std::move(step))) return true;
+  transactions_.abort(transaction, too_many_locks());
+  return false;
+}
+
+void Committer::certify(Transaction& transaction, Time now) {
+  if (transaction.phase == Phase::committing) {
+    transaction.phase = Phase::certifying;
+    transaction.waiting_since = now;
+    transaction.search_for_deadlock = true;
+    transactions_.locks().set_lenient(transaction, false);
+  }
+  if (!transactions_.locks().await_certification(transaction, settings_.steps_per_turn)) {
+    probe<"certification paused">();
+    return transactions_.wake_at(transaction.id(), now);
+  }
+  const std::span pages(transaction.pages.data(), transaction.pages.size());
+  transaction.called_back +=
+      callbacks_.start(pages.subspan(transaction.called_back), transaction.session, now);
+  if (transaction.called_back < pages.size()) {
+    probe<"callbacks paused">();
+    return transactions_.wake_at(transaction.id(), now);
+  }
+  if (!ready(transaction, now) || transaction.throttled) return;
+  const bool large = store_.is_large(transaction.redo_bytes - transaction.parts.back().size());
+  transaction.large = large;
+  Queue& queue = large ? large_ : small_;
+  if (queue.empty() && (large || small_may_pass(now)) && enter_log(transaction, now)) return;
+  probe<"commit throttled">();
+  if (queues_due() == never) next_admission_ = now + admission_retry;
+  transaction.throttled = true;
+  queue.push_back({transaction.id(), now});
+}
+
+bool Committer::small_may_pass(Time now) const {
+  return large_.empty() || deferred_.any_large_partly_logged() ||
+         now - std::max(large_.front().since, large_logged_) < settings_.longest_throttle / 2;
+}
+
+bool Committer::ready(Transaction& transaction, Time now) {
+  if (!transactions_.guard_absences(transaction, now)) return false;
+  const std::size_t enough = transaction.settled + settings_.steps_per_turn;
+  while (transaction.settled < transaction.pages.size() &&
+         callbacks_.settled(transaction.pages[transaction.settled], transaction.id())) {
+    if (++transaction.settled == enough && enough < transaction.pages.size()) {
+      transactions_.wake_at(transaction.id(), now);
+      return false;
+    }
+  }
+  const bool settled = transaction.settled == transaction.pages.size();
+  Timeline& timeline = transaction.timeline;
+  if (!settled) {
+    transaction.unsettled = transaction.pages[transaction.settled];
+  } else if (const auto page = std::exchange(transaction.unsettled, std::nullopt)) {
+    timeline.blame({callbacks_.last_to_answer(*page)});
+  }
+  transactions_.set_bar(transaction, settled, now);
+  // Every answer may wake it, and it would gain nothing by overruling readers before the last.
+  if ((settled || transaction.search_for_deadlock) && !transactions_.outwait(transaction, now))
+    return false;
+  // Unless it enters the log at once, it waits for room there.
+  timeline.enter(settled ? Timeline::Stage::room : Timeline::Stage::callbacks, now);
+  return settled;
+}
+
+Duration Committer::pause_for(const Transaction& transaction) const {
+  const auto pages = static_cast<std::int64_t>(transaction.lock_count());
+  return std::min<Duration>(settings_.retry_per_page * pages, refusal_period / 2);
+}
+
+// One that waits for a reader holds nobody back, since it might be that reader.
+bool Committer::is_behind_a_measurement(const Transaction& transaction) {
+  boost::unordered::erase_if(measured_for_, [&](const auto& entry) {
+    const Transaction* first = transactions_.find(entry.second);
+    return first == nullptr || first->phase == Phase::logged || LockTable::blocked(*first);
+  });
+  return !measured_for_.empty() && std::ranges::any_of(transaction.pages, [&](PageId page) {
+    const std::uint64_t* first = find_in(measured_for_, page);
+    return first != nullptr && *first < transaction.id();
+  });
+}
+
+// Only such a batch adds to an upload's record. Publishing and discarding erase it.
+bool Committer::is_batch_of_upload(const Transaction& transaction) const {
+  return std::ranges::any_of(transaction.parts, [&](const Redo& part) {
+    return std::ranges::any_of(part.pages(), [&](const PageRedo& redo) {
+      return redo.growth > 0 && space_[extent_of(redo.page)].file == chunk_file &&
+             redo.objects.contains(record_serial);
+    });
+  });
+}
+
+Ruling Committer::admit(Transaction& transaction) {
+  if (transaction.revision) {
+    return revisions_.rule_on(transaction, sessions_.find(transaction.session)->peer,
+                              last_commit_ + 1, deferred_.partly_logged());
+  }
+  Admission admission = Admission::granted;
+  for (const Redo& part : transaction.parts) {
+    admission = std::max(admission, store_.check_readable(part, transaction.page_checks));
+  }
+  if (admission != Admission::granted) return admission;
+  if (auto failure = refusal_of_adds(transaction, store_)) return std::move(*failure);
+  if (auto ruling = check_outs_.rule_on(transaction, deferred_.partly_logged()))
+    return std::move(*ruling);
+  if (is_behind_a_measurement(transaction)) return Admission::page_awaited;
+  const bool drops = transaction.check_outs && !transaction.check_outs->terms.dropped_files.empty();
+  admission = store_.admit(transaction.parts,
+                           {.provisional = is_batch_of_upload(transaction), .drops_file = drops});
+  if (admission != Admission::page_awaited) return admission;
+  for (const Redo& part : transaction.parts) {
+    for (const PageId page : store_.unmeasured(part)) measured_for_[page] = transaction.id();
+  }
+  return admission;
+}
+
+bool Committer::enter_log(Transaction& transaction, Time now) {
+  Session& session = *sessions_.find(transaction.session);
+  const std::uint64_t sequence = transaction.commit_id.sequence;
+  std::optional<Failure> failure;
+  if (boost::icl::contains(session.logged, sequences::ordinal(session.id, sequence))) {
+    failure = {Cause::misuse, "that transaction id has already committed; take a new one"};
+  } else if (session.fenced.contains(sequence)) {
+    failure = settled_as_aborted();
+  }
+  for (const Redo& part : transaction.parts) {
+    if (!failure) failure = claim_against(part, session.id, claims_);
+  }
+  const Ruling ruling = failure           ? Ruling(*failure)
+                        : now < opens_at_ ? Admission::later
+                                          : admit(transaction);
+  if (const auto* admission = std::get_if<Admission>(&ruling)) {
+    if (*admission == Admission::later) return false;
+    if (*admission == Admission::page_awaited) {
+      probe<"commit waits for its page">();
+      aside_.add(transaction, pause_for(transaction), now);
+      return true;
+    }
+    if (*admission == Admission::page_too_large) {
+      failure = failure_for_full_page(transaction.parts, store_, space_);
+    } else if (*admission != Admission::granted) {
+      failure = failure_for(*admission);
+    }
+  } else {
+    failure = std::get<Failure>(ruling);
+  }
+  if (failure) {
+    transactions_.abort(transaction, *failure);
+    return true;
+  }
+  check(transaction.phase == Phase::certifying, "a commit certifies before it enters the log");
+  plan_handover(transaction, now);
+  transactions_.locks().certify(transaction);
+  transaction.phase = Phase::logged;
+  transaction.timeline.enter(Timeline::Stage::log, now);
+  session.logged.add(sequences::ordinal(session.id, sequence));
+  check_outs_.on_logged(transaction, last_commit_ + 1);
+  append(transaction, 0);
+  return true;
+}
+
+void Committer::plan_handover(const Transaction& transaction, Time now) {
+  Handover& handover = store_.handover();
+  if (transaction.id() == successor_) handover.cancel();
+  const Locker* next = transaction.parts.size() == 1 ? LockTable::successor(transaction) : nullptr;
+  if (next == nullptr || handover.is_pending(now)) return;
+  probe<"log told to expect the next writer">();
+  successor_ = next->id();
+  const Transaction& successor = *transactions_.find(successor_);
+  const bool must_travel = successor.phase == Phase::running;
+  handover.expect(last_commit_ + 1,
+                  must_travel ? sessions_.find(successor.session)->round_trip : Duration{});
+}
+
+void Committer::admit_throttled(Time now) {
+  next_admission_ = now + admission_retry;
+  admit_small_records(now);
+  if (now >= next_large_admission_) admit_from(large_, now);
+  if (small_may_pass(now)) admit_from(small_, now);
+}
+
+void Committer::admit_from(Queue& queue, Time now) {
+  for (; !queue.empty(); queue.pop_front()) {
+    const std::uint64_t id = queue.front().transaction;
+    Transaction* transaction = transactions_.find(id);
+    if (transaction != nullptr && ready(*transaction, now) && !enter_log(*transaction, now)) {
+      if (&queue == &large_) next_large_admission_ = now + pause_for(*transaction);
+      return;
+    }
+    // It may await a page, or a reader that a late answer gave it. It queues again afterwards.
+    if (Transaction* survivor = transactions_.find(id)) survivor->throttled = false;
+  }
+}
+
+void Committer::append(Transaction& transaction, std::size_t index) {
+  check(transaction.phase == Phase::logged, "only certified redo is appended");
+  const Redo& part = transaction.parts[index];
+  const bool last = index + 1 == transaction.parts.size();
+  if (last) publisher_.notifier().expect(++last_commit_, transaction.session, transaction.parts);
+  const LogPosition position = last
+                                   ? store_.append_commit(transaction.commit_id, last_commit_, part)
+                                   : store_.append_part(transaction.commit_id, part);
+  deferred_.on_appended(position);
+  if (last) {
+    transactions_.locks().release_reads(transaction);
+    if (index > 0) deferred_.on_last_part(transaction);
+  } else if (index == 0) {
+    probe<"commit logged in parts">();
+    deferred_.on_first_part(transaction);
+  }
+  unforced_.push_back({position, &transaction, index, last ? last_commit_ : 0});
+}
+
+void Committer::when_log_has_room(Requester requester, std::function<void()> log, Time now) {
+  if (queues_due() == never) next_admission_ = now + admission_retry;
+  small_records_.push_back({requester, std::move(log), now});
+  admit_small_records(now);
+}
+
+void Committer::admit_small_records(Time now) {
+  for (; !small_records_.empty(); small_records_.pop_front()) {
+    const auto& [requester, log, since] = small_records_.front();
+    const Admission admission = store_.admit({});
+    if (admission == Admission::granted) {
+      log();
+    } else if (admission != Admission::later || now - since > settings_.longest_throttle) {
+      sessions_.reply(requester, failure_for(admission));
+    } else {
+      return;
+    }
+  }
+}
+
+void Committer::log_extent(ExtentIndex index) {
+  deferred_.on_appended(store_.append_extent(index, space_[index]));
+}
+
+LogPosition Committer::log_accounts(const AccountRecord& record) {
+  const LogPosition position = store_.append_accounts(record);
+  deferred_.on_appended(position);
+  return position;
+}
+
+bool Committer::may_be_logging_for(std::string_view account) const {
+  return std::ranges::any_of(deferred_.partly_logged(), [&](const Transaction* transaction) {
+    return sessions_.find(transaction->session)->peer.account == account;
+  });
+}
+
+void Committer::reply_when_forced(Requester requester, protocol::Reply reply,
+                                  const Concerns& concerns) {
+  when_forced([this, requester, reply = std::move(reply)] { sessions_.reply(requester, reply); },
+              concerns);
+}
+
+void Committer::on_forced(Forced forced, Time now) {
+  const auto group = unforced_ | std::views::take_while([&](const Part& part) {
+                       return part.position <= forced.through;
+                     });
+  for (const Part& part : group) warm_one(*part.transaction);
+  for (const Part& part : group) warm_all(part.transaction->parts[part.index].pages());
+  SmallVector<Transaction*, 16> committed;
+  auto logged = forced.leading_parts.begin();
+  while (!unforced_.empty() && unforced_.front().position <= forced.through) {
+    const Part part = unforced_.front();
+    unforced_.pop_front();
+    if (part.commit != 0) {
+      check(part.commit <= forced.state.commit(), "S1: only a forced commit is acknowledged");
+      announce(*committed.emplace_back(part.transaction), part.commit, now);
+    } else {
+      if (part.transaction->large) large_logged_ = now;
+      check(logged != forced.leading_parts.end(), "the store gives back each leading part");
+      Redo& own = part.transaction->parts[part.index];
+      if (own.size_for_log() == own.size()) own = std::move(*logged);
+      ++logged;
+      append(*part.transaction, part.index + 1);
+    }
+  }
+  // N1: only now may anyone be told of the commits, or have their locks.
+  publisher_.advance(std::move(forced.state));
+  for (Transaction* transaction : committed) finish(*transaction);
+  deferred_.on_forced(forced.through);
+  admit_throttled(now);
+}
+
+void Committer::announce(Transaction& transaction, CommitNumber commit, Time now) {
+  AuthorLabel author_label(sessions_, transaction.session, transaction.label);
+  transaction.for_each_page(
+      [&](const PageRedo& redo) { publisher_.post(redo, commit, author_label, now); });
+  sessions_.reply({transaction.session, transaction.commit_request},
+                  protocol::Committed{commit, times_.record(transaction, commit, now)});
+}
+
+void Committer::finish(Transaction& transaction) {
+  publisher_.send_news(transaction.session);
+  std::ranges::move(transaction.parts, std::back_inserter(spent_));
+  transactions_.end(transaction);
+  ++commits_;
+}
+
+void Committer::on_timer(Time now) {
+  if (queues_due() <= now) admit_throttled(now);
+  aside_.on_timer(now);
+}
+
+}  // namespace strake::core

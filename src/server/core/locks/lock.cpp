@@ -1,0 +1,85 @@
+#include "core/locks/lock.hpp"
+
+#include "base/steps.hpp"
+
+namespace strake::core {
+namespace {
+
+std::optional<Serial> overlap(const Scope& one, const Scope& other) {
+  if ((one.intends && other.objects.is_all()) || (other.intends && one.objects.is_all())) return 0;
+  return one.objects.overlap(other.objects);
+}
+
+bool contains(const Scope& outer, const Scope& inner) {
+  return (outer.intends || !inner.intends) && outer.objects.contains(inner.objects);
+}
+
+void widen(Scope& scope, const Scope& more) {
+  scope.intends |= more.intends;
+  scope.objects.add(more.objects);
+}
+
+// The objects that it keeps from every other writer, adders included.
+ObjectSet exclusive(const Lock& lock) {
+  return lock.only_adds ? lock.write.objects.without(*lock.only_adds) : lock.write.objects;
+}
+
+std::optional<Serial> overlap_of_writes(const Lock& one, const Lock& other) {
+  if (!one.only_adds || !other.only_adds) return overlap(one.write, other.write);
+  const auto serial = exclusive(one).overlap(other.write.objects);
+  return serial ? serial : exclusive(other).overlap(one.write.objects);
+}
+
+}  // namespace
+
+Lock Lock::of(Mode mode) {
+  const Scope none;
+  const Scope part{.intends = true};
+  const Scope whole{.objects = ObjectSet::all()};
+  switch (mode) {
+    case Mode::is: return {part, none};
+    case Mode::ix: return {none, part};
+    case Mode::s: return {whole, none};
+    case Mode::six: return {whole, part};
+    case Mode::x: return {none, whole};
+    case Mode::ic: return {none, part, true};
+    case Mode::sic: return {whole, part, true};
+    case Mode::c: break;
+  }
+  return {none, whole, true};
+}
+
+Lock Lock::to_commit(const PageRedo& redo) {
+  Lock lock = writing(redo.changed());
+  if (redo.adds) lock.only_adds = std::make_shared<ObjectSet>(added_to_by(redo));
+  return lock;
+}
+
+bool Lock::covers(const Lock& other) const {
+  return contains(read, other.read) && contains(write, other.write) &&
+         (!only_adds || !only_adds->overlap(exclusive(other)));
+}
+
+void Lock::add(const Lock& other) {
+  if (only_adds || other.only_adds) {
+    ObjectSet written = write.objects;
+    written.add(other.write.objects);
+    only_adds =
+        std::make_shared<ObjectSet>(written.without(exclusive(*this)).without(exclusive(other)));
+  }
+  widen(read, other.read);
+  widen(write, other.write);
+  certified |= other.certified;
+  bars_readers |= other.bars_readers;
+}
+
+std::optional<Serial> conflict(const Lock& one, const Lock& other) {
+  ++steps_taken;
+  std::optional<Serial> contested = overlap_of_writes(one, other);
+  if (!contested && one.certified) contested = overlap(one.write, other.read);
+  if (!contested && (other.certified || other.bars_readers))
+    contested = overlap(other.write, one.read);
+  return contested;
+}
+
+}  // namespace strake::core

@@ -1,0 +1,431 @@
+#include "core/locks/lock_table.hpp"
+
+#include <algorithm>
+
+#include "base/buffer.hpp"
+#include "base/check.hpp"
+#include "base/probe.hpp"
+#include "base/steps.hpp"
+
+namespace strake::core {
+namespace {
+
+// Each makes the readers wait a round trip and a flush longer.
+constexpr std::size_t writers_per_relay = 5;
+
+// Grants that are closer together than this share a date.
+constexpr Duration same_time = std::chrono::milliseconds(1);
+
+}  // namespace
+
+void Locker::warm() const {
+  constexpr std::size_t most = 256;  // More would not stay in the nearest cache.
+  if (holds_.size() > most) return;
+  for (const auto& [granule, hold] : holds_) warm_one(*hold);
+}
+
+void LockTable::warm(Granule granule) const {
+  if (const Slot* slot = find_in(slots_, granule); slot != nullptr && slot->entry) {
+    warm_one(*slot->entry);
+  }
+}
+
+bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time now) {
+  const bool queued = locker.awaits(granule);
+  Hold* const held = locker.hold_on(granule);
+  if (!queued && held != nullptr && held->lock.covers(lock)) return true;
+  check(queued || !locker.waiting(), "a locker waits for one lock at a time");
+  Entry* const shared = grant_if_alone(locker, held, granule, lock, now);
+  if (shared == nullptr) return true;
+  Entry& entry = *shared;
+  const std::uint64_t ticket = queued ? locker.waits_.front().ticket : 0;
+  if (must_wait(locker, entry, lock, ticket)) {
+    if (!queued) {
+      enqueue(locker.waits_.emplace_back(Wait{&locker, &entry, lock}));
+      unsettle(locker.waits_.back());
+      if (locker.stalled()) ++stalled_;
+    }
+    return false;
+  }
+  grant(locker, held, entry, queued ? locker.waits_.front().lock : lock, now);
+  if (locker.lenient_ && (queued || !lock.write.empty())) wake_quick_readers(entry);
+  stop_waiting(locker);
+  return true;
+}
+
+std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page,
+                                               const ObjectSet& read, Changes changes) const {
+  const Slot* slot = find_in(slots_, Granule::of(page));
+  if (slot == nullptr) return std::nullopt;
+  for (const Hold* hold : slot->writers()) {
+    if (hold->locker == &reader || !hold->lock.certified || hold->locker->released_) continue;
+    const auto serial = read.overlap(hold->lock.write.objects);
+    if (serial && changes(*hold->locker, page)) return object_id(page, *serial);
+  }
+  return std::nullopt;
+}
+
+std::optional<ObjectId> LockTable::being_certified(const Locker& reader, PageId page,
+                                                   const ObjectSet& read, Changes changes) const {
+  const auto bars = [&](const Locker& writer) {
+    return writer.certifying_ && !lets_pass(writer, reader) && changes(writer, page);
+  };
+  const Slot* slot = find_in(slots_, Granule::of(page));
+  if (slot == nullptr) return std::nullopt;
+  if (const Hold* sole = slot->sole) {
+    const auto serial = read.overlap(sole->lock.write.objects);
+    if (serial && sole->to_certify && bars(*sole->locker)) return object_id(page, *serial);
+    return std::nullopt;
+  }
+  for (const Wait* wait : slot->entry->barring) {
+    const auto serial = read.overlap(wait->lock.write.objects);
+    if (serial && bars(*wait->locker)) return object_id(page, *serial);
+  }
+  return std::nullopt;
+}
+
+void LockTable::impose(Locker& locker, Granule granule, const Lock& lock, Time now) {
+  Hold* const held = locker.hold_on(granule);
+  if (held != nullptr && held->lock.covers(lock)) return;
+  if (Entry* shared = grant_if_alone(locker, held, granule, lock, now))
+    grant(locker, held, *shared, lock, now);
+}
+
+std::span<LockTable::Hold* const> LockTable::next_holds(Locker& locker, std::size_t most) {
+  if (locker.pass_.empty()) {
+    locker.pass_.reserve(locker.holds_.size());
+    for (const auto& [granule, hold] : locker.holds_) locker.pass_.push_back(hold.get());
+  }
+  const std::size_t count = std::min(most, locker.pass_.size() - locker.passed_);
+  return {locker.pass_.data() + std::exchange(locker.passed_, locker.passed_ + count), count};
+}
+
+bool LockTable::await_certification(Locker& locker, std::size_t most) {
+  if (!locker.certifying_) {
+    check(!locker.waiting(), "a locker certifies only once it has all its locks");
+    locker.waits_.reserve(locker.holds_.size());  // The queues point at them.
+    locker.certifying_ = true;
+    ++stalled_;
+  }
+  for (Hold* hold : next_holds(locker, most)) {
+    if (hold->lock.write.empty() || hold->granule.level == Level::neighbourhood) continue;
+    hold->to_certify = true;
+    if (hold->entry == nullptr) continue;
+    if (!hold->lock.bars_readers) begin_relay(*hold);
+    Wait& wait = queue_to_certify(*hold);
+    if (must_wait(locker, *wait.entry, wait.lock, wait.ticket)) unsettle(wait);
+  }
+  if (locker.passed_ < locker.pass_.size()) return false;
+  if (locker.unsettled_.empty()) return true;
+  // By rule 11, a reader that its relay has held back may pass from now on.
+  for (const Wait& wait : locker.waits_) {
+    for (const Wait* reader : wait.entry->readers) woken_.push_back(reader->locker->id());
+  }
+  return true;
+}
+
+LockTable::Wait& LockTable::queue_to_certify(const Hold& hold) {
+  Wait& wait = hold.locker->waits_.emplace_back();
+  wait.locker = hold.locker;
+  wait.entry = hold.entry;
+  wait.lock.write = hold.lock.write;
+  wait.lock.only_adds = hold.lock.only_adds;
+  wait.lock.certified = true;
+  enqueue(wait);
+  return wait;
+}
+
+// The last writer in the queue is left out, so nobody is overruled for barring readers who would
+// not have been for keeping a writer waiting.
+void LockTable::begin_relay(const Hold& hold) {
+  if (hold.entry->granule.level != Level::page) return;
+  Wait* previous = nullptr;
+  std::size_t writers = 1;
+  for (Wait* wait : hold.entry->queue) {
+    if (wait->lock.certified || !wait->lock.write.objects.overlap(hold.lock.write.objects))
+      continue;
+    if (Wait* const follower = std::exchange(previous, wait)) {
+      probe<"writers relayed">();
+      if (!std::exchange(follower->lock.bars_readers, true)) insert(hold.entry->barring, *follower);
+      if (++writers == writers_per_relay) return;
+    }
+  }
+}
+
+void LockTable::certify(Locker& locker) {
+  check(!blocked(locker), "a certified lock has no other readers");
+  for (const auto& [granule, hold] : locker.holds_) hold->lock.certified = true;
+  locker.lenient_ = false;
+  stop_waiting(locker);
+}
+
+void LockTable::set_lenient(Locker& locker, bool lenient) {
+  if (std::exchange(locker.lenient_, lenient) || !lenient) return;
+  for (const Wait& wait : locker.waits_) wake_quick_readers(*wait.entry);
+}
+
+void LockTable::wake_quick_readers(const Entry& entry) {
+  for (const Wait* reader : entry.readers) {
+    if (reader->locker->quick_) woken_.push_back(reader->locker->id());
+  }
+}
+
+void LockTable::release_reads(Locker& locker) {
+  boost::unordered::erase_if(locker.holds_, [&](const auto& item) {
+    Hold& hold = *item.second;
+    if (hold.lock.write.empty()) {
+      drop(hold);
+      return true;
+    }
+    const bool was_explicit = hold.entry != nullptr && !hold.lock.only_intends();
+    hold.lock.read = {};
+    if (was_explicit && hold.lock.only_intends()) --hold.entry->explicit_holds;
+    return false;
+  });
+  wake_watchers(locker);
+}
+
+void LockTable::revoke(Locker& locker, Granule granule) {
+  Hold& hold = *locker.holds_.at(granule);
+  // A certifier that is between slices must not come to it.
+  auto& pass = locker.pass_;
+  const auto unpassed = pass.begin() + static_cast<std::ptrdiff_t>(locker.passed_);
+  pass.erase(std::remove(unpassed, pass.end(), &hold), pass.end());
+  locker.runs_ -= hold.lock.runs();
+  locker.weight_ -= hold.lock.weight();
+  drop(hold);
+  locker.holds_.erase(granule);
+  wake_watchers(locker);
+}
+
+bool LockTable::admit_readers(Locker& locker, PageId page) {
+  const auto* hold = find_in(locker.holds_, Granule::of(page));
+  if (hold == nullptr || !std::exchange((*hold)->lock.bars_readers, false)) return false;
+  wake_watchers(locker);
+  return true;
+}
+
+bool LockTable::demote(Locker& locker, PageId page, const ObjectSet& objects) {
+  Hold& hold = *locker.holds_.at(Granule::of(page));
+  ObjectSet& written = hold.lock.write.objects;
+  if (!written.overlap(objects)) return false;
+  locker.runs_ -= hold.lock.runs();
+  locker.weight_ -= hold.lock.weight();
+  written = written.without(objects);
+  locker.runs_ += hold.lock.runs();
+  locker.weight_ += hold.lock.weight();
+  if (written.empty()) {
+    hold.lock.bars_readers = false;
+    if (hold.entry != nullptr)
+      hold.entry->writers.erase(std::ranges::find(hold.entry->writers, &hold));
+  }
+  wake_watchers(locker);
+  return true;
+}
+
+Locker* LockTable::release_read(Locker& locker, ObjectId object) {
+  const Serial serial = serial_of(object);
+  Locker* writer = nullptr;
+  for (const Hold* other : slots_.at(Granule::of(page_of(object))).writers()) {
+    if (other->lock.write.objects.contains(serial) && !other->locker->released_)
+      writer = other->locker;
+  }
+  release_reads(locker, page_of(object), ObjectSet(serial));
+  return writer;
+}
+
+void LockTable::release_reads(Locker& locker, PageId page, const ObjectSet& objects) {
+  Hold& hold = *locker.holds_.at(Granule::of(page));
+  if (hold.lock.write.empty() && objects.contains(hold.lock.read.objects))
+    return revoke(locker, hold.granule);
+  const auto narrow = [&](Lock& lock) {
+    locker.weight_ -= lock.weight();
+    for (const ObjectSet::Range range : objects.ranges()) lock.read.objects.remove(range);
+    locker.weight_ += lock.weight();
+  };
+  locker.runs_ -= hold.lock.runs();
+  narrow(hold.lock);
+  locker.runs_ += hold.lock.runs();
+  // If it takes the lock again, that has a new date.
+  for (Grant& grant : hold.grants) narrow(grant.lock);
+  wake_watchers(locker);
+}
+
+bool LockTable::release(Locker& locker, std::size_t most) {
+  const auto end_pass = [&] {
+    locker.pass_.clear();
+    locker.passed_ = 0;
+  };
+  if (!std::exchange(locker.released_, true)) {
+    stop_waiting(locker);
+    wake_watchers(locker);
+    end_pass();
+  }
+  const auto holds = next_holds(locker, most);
+  for (const Hold* hold : holds) warm_one(*hold);
+  for (const Hold* hold : holds) warm(hold->granule);
+  for (Hold* hold : holds) {
+    ++steps_taken;
+    const Granule granule = hold->granule;
+    drop(*hold);
+    locker.holds_.erase(granule);
+  }
+  shrink_if_sparse(slots_);
+  if (!locker.holds_.empty()) return false;
+  end_pass();
+  locker.released_ = false;
+  return true;
+}
+
+LockTable::Entry* LockTable::grant_if_alone(Locker& locker, Hold* held, Granule granule,
+                                            const Lock& lock, Time now) {
+  if (held == nullptr) {
+    Slot& slot = slots_[granule];
+    if (slot.entry) return slot.entry.get();
+    if (slot.sole != nullptr) return &make_entry(slot);
+    held = slot.sole = &add_hold(locker, granule, now);
+  }
+  if (held->entry == nullptr) widen(*held, lock, now);
+  return held->entry;
+}
+
+LockTable::Entry& LockTable::make_entry(Slot& slot) {
+  Hold& first = *std::exchange(slot.sole, nullptr);
+  slot.entry = std::make_unique<Entry>();
+  Entry& entry = *slot.entry;
+  entry.granule = first.granule;
+  list(first, entry);
+  if (!first.lock.only_intends()) ++entry.explicit_holds;
+  if (!first.lock.write.objects.empty()) entry.writers.push_back(&first);
+  if (first.to_certify && first.locker->certifying_) {
+    probe<"second locker came to a certifier">();
+    queue_to_certify(first);
+  }
+  return entry;
+}
+
+LockTable::Hold& LockTable::add_hold(Locker& locker, Granule granule, Time now) {
+  return *(locker.holds_[granule] = std::make_unique<Hold>(&locker, granule, now));
+}
+
+void LockTable::list(Hold& hold, Entry& entry) {
+  hold.entry = &entry;
+  hold.position = static_cast<std::uint32_t>(entry.holds.size());
+  entry.holds.push_back(&hold);
+}
+
+void LockTable::grant(Locker& locker, Hold* held, Entry& entry, const Lock& lock, Time now) {
+  Hold& hold = held != nullptr ? *held : add_hold(locker, entry.granule, now);
+  if (held == nullptr) list(hold, entry);
+  if (hold.lock.only_intends() && !lock.only_intends()) ++entry.explicit_holds;
+  if (hold.lock.write.objects.empty() && !lock.write.objects.empty())
+    entry.writers.push_back(&hold);
+  widen(hold, lock, now);
+  if (entry.explicit_waits == 0 && lock.only_intends()) return;
+  for (Wait* wait : entry.barring) {
+    if (!wait->listed && conflict(wait->lock, hold.lock)) unsettle(*wait);
+  }
+}
+
+void LockTable::widen(Hold& hold, const Lock& lock, Time now) {
+  Locker& locker = *hold.locker;
+  const bool is_page = hold.granule.level == Level::page;
+  if (!hold.lock.read.empty() || !hold.lock.write.empty()) {
+    if (locker.dated_ && is_page) date_grant(hold, lock, now);
+    locker.runs_ -= hold.lock.runs();
+    locker.weight_ -= hold.lock.weight();
+  }
+  if (hold.lock.only_intends() && !lock.only_intends()) hold.since = now;
+  hold.lock.add(lock);
+  locker.runs_ += hold.lock.runs();
+  locker.weight_ += hold.lock.weight();
+  locker.reads_widely_ |= !is_page && lock.read.objects.is_all();
+  ++grants_;
+}
+
+void LockTable::date_grant(Hold& hold, const Lock& lock, Time now) const {
+  std::vector<Grant>& grants = hold.grants;
+  std::size_t& weight = hold.locker->weight_;
+  const auto append = [&](Time when, const Lock& granted) {
+    weight += grants.emplace_back(Grant{when, granted}).lock.weight();
+  };
+  const auto join = [&](Grant& grant, const Lock& more) {
+    weight -= grant.lock.weight();
+    grant.lock.add(more);
+    weight += grant.lock.weight();
+  };
+  if (grants.empty()) {
+    if (now - hold.since < same_time) return;
+    grants.reserve(2);
+    append(hold.since, hold.lock);
+  }
+  if (now - grants.back().when < same_time) return join(grants.back(), lock);
+  append(now, lock);
+  auto recent = grants.begin() + 1;
+  for (; now - recent->when > memory_; ++recent) {
+    join(grants.front(), recent->lock);
+    weight -= recent->lock.weight();
+  }
+  grants.erase(grants.begin() + 1, recent);
+}
+
+void LockTable::unsettle(Wait& wait) {
+  wait.listed = true;
+  wait.locker->unsettled_.push_back(&wait);
+}
+
+void LockTable::drop(Hold& hold) {
+  if (hold.entry == nullptr) {
+    slots_.erase(hold.granule);
+    return;
+  }
+  Entry& entry = *hold.entry;
+  if (!hold.lock.only_intends()) --entry.explicit_holds;
+  if (!hold.lock.write.objects.empty())
+    entry.writers.erase(std::ranges::find(entry.writers, &hold));
+  entry.holds.back()->position = hold.position;
+  entry.holds[hold.position] = entry.holds.back();
+  entry.holds.pop_back();
+  erase_if_unused(entry);
+}
+
+void LockTable::enqueue(Wait& wait) {
+  auto& queue = wait.entry->queue;
+  wait.ticket = queue.empty() ? 1 : queue.back()->ticket + 1;
+  queue.push_back(&wait);
+  if (wait.lock.certified) insert(wait.entry->barring, wait);
+  if (wait.lock.write.empty()) insert(wait.entry->readers, wait);
+  if (!wait.lock.only_intends()) ++wait.entry->explicit_waits;
+}
+
+void LockTable::insert(Queue& queue, Wait& wait) {
+  queue.insert(std::ranges::lower_bound(queue, wait.ticket, {}, &Wait::ticket), &wait);
+}
+
+void LockTable::stop_waiting(Locker& locker) {
+  if (!locker.waiting()) return;
+  if (locker.stalled()) --stalled_;
+  for (const Wait& wait : locker.waits_) {
+    for (Queue* queue : {&wait.entry->queue, &wait.entry->barring, &wait.entry->readers}) {
+      const auto place = std::ranges::lower_bound(*queue, wait.ticket, {}, &Wait::ticket);
+      if (place != queue->end() && *place == &wait) queue->erase(place);
+    }
+    if (!wait.lock.only_intends()) --wait.entry->explicit_waits;
+    erase_if_unused(*wait.entry);
+  }
+  locker.certifying_ = false;
+  locker.waits_.clear();
+  locker.unsettled_.clear();
+  wake_watchers(locker);
+}
+
+void LockTable::wake_watchers(Locker& locker) {
+  woken_.insert(woken_.end(), locker.watchers_.begin(), locker.watchers_.end());
+  locker.watchers_.clear();
+}
+
+void LockTable::erase_if_unused(const Entry& entry) {
+  if (entry.holds.empty() && entry.queue.empty()) slots_.erase(Granule{entry.granule});
+}
+
+}  // namespace strake::core

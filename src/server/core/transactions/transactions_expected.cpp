@@ -1,0 +1,75 @@
+// How Transactions locks what an update expects to read. Its client relies on none of these locks,
+// so they can be taken back at any time, until a read or a request makes them real.
+#include <algorithm>
+
+#include "base/probe.hpp"
+#include "core/transactions/transactions.hpp"
+
+namespace strake::core {
+
+void Transactions::expect(Transaction& transaction, std::vector<protocol::PageObjects> reads) {
+  // Nobody waits for a guess from afar, or from an unknown distance. Trades move the locks on
+  // trees.
+  if (transaction.far || transaction.yields) return;
+  std::erase_if(reads, [&](const protocol::PageObjects& read) {
+    return read.objects.empty() || is_of_a_tree(read.page);
+  });
+  if (reads.empty()) return;
+  Transaction::Step step{.may_restart = false, .expects = true};
+  step.wanted.reserve(reads.size());
+  for (const auto& [page, objects] : reads)
+    step.wanted.push_back({Granule::of(page), Lock::reading(objects)});
+  if (add_step(transaction, std::move(step))) transaction.expected = std::move(reads);
+}
+
+void Transactions::confirm(Transaction& transaction, Granule granule, const Lock& lock) {
+  if (granule.level != Level::page || lock.read.empty()) return;
+  const auto expected =
+      std::ranges::find(transaction.expected, granule.id, &protocol::PageObjects::page);
+  if (expected == transaction.expected.end()) return;
+  probe<"expected read confirmed">();
+  expected->objects = expected->objects.without(lock.read.objects);
+}
+
+void Transactions::stop_expecting(Transaction& transaction, Time now) {
+  if (transaction.is_expecting()) {
+    probe<"wait for an expected read given up">();
+    if (transaction.waiting()) note_wait(transaction, now);
+    locks_.stop_waiting(transaction);
+    const Transaction::Step& step = transaction.steps.front();
+    for (const Transaction::Wanted& wanted : std::span(step.wanted).subspan(step.granted)) {
+      transaction.pending.runs -= wanted.lock.runs();
+      transaction.pending.weight -= wanted.lock.weight();
+    }
+    transaction.steps.pop_front();
+    wake(transaction.id());
+  }
+  for (const auto& [page, objects] : std::exchange(transaction.expected, {})) {
+    if (!objects.empty() && transaction.lock_on(Granule::of(page)) != nullptr)
+      locks_.release_reads(transaction, page, objects);
+  }
+  if (transaction.waiting()) {  // Those locks may have let it pass others.
+    transaction.search_for_deadlock = true;
+    wake(transaction.id());
+  }
+  recount(transaction);
+}
+
+// It overrules nobody, and ends before a deadlock could matter.
+void Transactions::review_expecting(Transaction& waiter, Time now) {
+  const Time limit = waiter.began + settings_.first_patience;
+  if (now >= limit) return stop_expecting(waiter, now);
+  std::ignore = LockTable::watch(waiter);
+  wake_at(waiter.id(), limit);
+}
+
+Time Transactions::outwait_expected(Transaction& holder, Time since, Time now) {
+  const Duration travel = sessions_.find(holder.session)->round_trip;
+  const Time limit = since + settings_.patience_for_expected + travel;
+  if (now < limit) return limit;
+  probe<"expected read's lock taken back">();
+  stop_expecting(holder, now);
+  return now;
+}
+
+}  // namespace strake::core

@@ -1,0 +1,146 @@
+#include "runtime/accounts/account_service.hpp"
+
+#include <future>
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "folder/inherited_accounts.hpp"
+#include "folder/member_file.hpp"
+#include "net/threads.hpp"
+#include "runtime/accounts/key_holders.hpp"
+#include "runtime/archive/archive_hooks.hpp"
+
+namespace strake::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration check_interval = 200ms;
+constexpr Duration poll_interval = 10ms;
+
+// Dissolving a cluster takes no keys back. A member reports this itself.
+std::optional<std::string> revoked_key_holder(const Folder& folder, ActiveAccounts& active) {
+  if (MemberFile::is_in(folder.directory())) return std::nullopt;
+  const std::vector<KeyHolder> holders = KeyHolders(folder.directory(), folder.keys()).add({});
+  if (holders.empty()) return std::nullopt;
+  const std::vector<std::string> problems = revoked_among(holders, active.accounts());
+  return problems.empty() ? std::nullopt : std::optional(problems.front());
+}
+
+}  // namespace
+
+AccountService::AccountService(const Folder& folder, const Store& store, Accounts accounts,
+                               ServiceHost& host, ServerHealth& server_health, Alarm& alarm)
+    : folder_(folder),
+      host_(host),
+      server_health_(server_health),
+      active_accounts_(std::move(accounts)),
+      imported_(store.accounts().has_value()),
+      thread_(net::start_thread("strake-accounts",
+                                [this, &alarm] { alarm.guard([this] { run(); }); })) {
+  check_link();
+}
+
+AccountService::~AccountService() {
+  const MutexLock lock(mutex_);
+  stopping_ = true;
+  changed_.notify_one();
+}
+
+void AccountService::submit(AccountRequest request, Reply reply) {
+  const MutexLock lock(mutex_);
+  jobs_.push_back({std::move(request), std::move(reply)});
+  changed_.notify_one();
+}
+
+void AccountService::run() {
+  try {
+    while (!stopping_) {
+      if (const auto job = next_job()) {
+        job->reply(carry_out(job->request));
+      } else if (!stopping_) {
+        import_accounts();
+        check_keys();
+        check_link();
+      }
+    }
+  } catch (const Stopped&) {  // NOLINT(bugprone-empty-catch): the command asks whoever is next.
+  }
+}
+
+std::optional<AccountService::Job> AccountService::next_job() {
+  MutexLock lock(mutex_);
+  changed_.wait_for(lock, check_interval,
+                    [&]() STRAKE_REQUIRES(mutex_) { return stopping_ || !jobs_.empty(); });
+  if (stopping_ || jobs_.empty()) return std::nullopt;
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  return job;
+}
+
+CommandReply AccountService::carry_out(const AccountRequest& request) {
+  const auto record = revoked_salts_.contains(request.salt)
+                          ? std::nullopt
+                          : record_for(request, active_accounts_.accounts(), folder_.keys());
+  if (record) {
+    if (!import_accounts() || !log(*record)) return no_room_for_accounts();
+    const bool revoked = request.kind == AccountRequest::Kind::revoke;
+    if (revoked) revoked_salts_.insert(request.salt);
+    spdlog::info("the account {} is {}", request.name, revoked ? "revoked" : "added");
+  }
+  AccountAnswer answer = answer_to(request, active_accounts_.accounts(), record.has_value());
+  // One that finds nothing to do may be repeating a command that was killed.
+  if (imported_ && (request.kind != AccountRequest::Kind::find || !answer.salt)) {
+    answer.unarchived =
+        await_archive(server_health_.archive(), folder_, active_accounts_.accounts().revision);
+  }
+  return answer;
+}
+
+bool AccountService::import_accounts() {
+  if (imported_) return true;
+  imported_ = log(as_record(active_accounts_.accounts()));
+  if (imported_) remove_inherited_accounts(folder_.directory());
+  return imported_;
+}
+
+bool AccountService::log(const AccountRecord& record) {
+  for (;; std::this_thread::sleep_for(poll_interval)) {
+    const auto promise = std::make_shared<std::promise<Admission>>();
+    auto outcome = promise->get_future();
+    active_accounts_.begin(record);
+    host_.change_accounts(record,
+                          [promise](Admission admission) { promise->set_value(admission); });
+    while (outcome.wait_for(poll_interval) != std::future_status::ready) {
+      if (stopping_) throw Stopped();
+    }
+    const Admission admission = outcome.get();
+    active_accounts_.end(record, admission == Admission::granted);
+    if (admission != Admission::later) return admission == Admission::granted;
+    if (stopping_) throw Stopped();
+  }
+}
+
+void AccountService::check_keys() {
+  try {
+    folder_.check_keys();
+    // An earlier release's `strake user` asks for that file, and then edits it to no effect.
+    if (!imported_ || !folder_.directory().contains(accounts_file))
+      return server_health_.on_keys(revoked_key_holder(folder_, active_accounts_));
+    server_health_.on_keys(fmt::format(
+        "{} no longer counts; remove it, and repeat any change with this release's `strake user`",
+        (folder_.path() / accounts_file).string()));
+  } catch (const Error& error) {
+    server_health_.on_keys(fmt::format("keeping the keys as they were: {}", error.what()));
+  }
+}
+
+void AccountService::check_link() {
+  try {
+    server_health_.on_link(lack_of_archive(server_health_.archive(), folder_));
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): check_keys() reports that disk.
+  }
+}
+
+}  // namespace strake::server

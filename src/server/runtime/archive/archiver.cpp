@@ -1,0 +1,345 @@
+#include "runtime/archive/archiver.hpp"
+
+#include <limits>
+
+#include <fmt/core.h>
+#include <strake/errors.hpp>
+
+#include "archive/link.hpp"
+#include "base/priority.hpp"
+#include "folder/generation.hpp"
+#include "net/threads.hpp"
+#include "runtime/archive/archive_watch.hpp"
+#include "store/replica/replica.hpp"
+
+namespace strake::server {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration interval = 100ms;
+constexpr Duration retry_interval = 1s;
+constexpr Duration survey_interval = 1s;
+// How long a start waits for files that were once unreadable.
+constexpr Duration passed_files_wait = 1s;
+// A commit waits for the write that is under way, for its own, and behind a commit that did both.
+constexpr Duration quick_write = ArchiveGate::longest_wait / 4;
+
+}  // namespace
+
+Archiver::Archiver(Setup setup, RevocableRef<Store> store, ArchiveGate& gate, Alarm& alarm)
+    : setup_(std::move(setup)),
+      store_(std::move(store)),
+      gate_(gate),
+      alarm_(alarm),
+      source_{.history = store_->history(),
+              .epochs = store_->epochs(),
+              .extents = store_->recovered_extents(),
+              .read_before = [this](const auto& entry,
+                                    const auto& each) { store_->tail().read_before(entry, each); },
+              .replicated = setup_.reign.has_value()},
+      pedigree_(pedigree_of(setup_.database, source_.history, store_->accounts())),
+      newest_accounts_(mark_of(store_->accounts())) {}
+
+void Archiver::open_gate() {
+  gate_.open(store_->epochs().back().after, recovered_revision_,
+             /*clients_wait=*/setup_.reign.has_value());
+  store_->tail().feed(&gate_);
+}
+
+void Archiver::close_gate() {
+  store_->tail().feed(nullptr);
+  gate_.close();
+}
+
+void Archiver::run() {
+  try {
+    keep_copying();
+  } catch (const ForeignArchive& proof) {
+    halt(proof);
+  }
+}
+
+void Archiver::keep_copying() {
+  for (bool last = false, worked_before = false;;) {
+    const auto backup = gate_.backup();
+    if (backup) note_backup(*backup);
+    const std::uint64_t announced = gate_.announced();
+    const bool worked = try_to_catch_up(last);
+    if (!worked) gate_.on_prepared(announced);  // No backup waits for an archive that is stuck.
+    if (backup) gate_.on_backup_noted(*backup);
+    if (last) return;
+    const bool failed_again = !std::exchange(worked_before, worked) && !worked;
+    last = !gate_.wait_for_work(failed_again ? retry_interval : interval, /*eager=*/worked);
+  }
+}
+
+bool Archiver::try_to_catch_up(bool last) {
+  try {
+    if (!writer_) open();  // This reads the newest file, and so finds any damage there.
+    catch_up(last);
+    if (last) writer_->close();
+    if (last && fence_) fence_->leave();
+    return true;
+  } catch (const ForeignArchive&) {
+    throw;
+  } catch (const std::exception& error) {
+    if (dynamic_cast<const storage::LeftBehind*>(&error) != nullptr) unwritten_.reset();
+    writer_.reset();
+    gate_.on_failure(error.what());
+    return false;
+  }
+}
+
+void Archiver::catch_up(bool last) {
+  for (bool more = true; more;) {
+    const Time began = gate_.now();
+    const bool stale = unwritten_.has_value();
+    if (!stale) unwritten_ = read_log();
+    write(*unwritten_);
+    more = stale || unwritten_->more;
+    unwritten_.reset();
+    if (!writer_->current_file()) {
+      if (more) continue;
+      throw ForeignArchive(writer_->folder(), writer_->through().value());
+    }
+    if (setup_.tail_bytes > 0 && !more) writer_->use_tail(setup_.tail_bytes);
+    const bool surveying = began >= survey_due_;
+    if (surveying) survey();
+    gate_.on_archived(*writer_->through(), writer_->revision(),
+                      !more && gate_.now() - began < quick_write);
+    writer_->tidy(/*all=*/surveying, setup_.slow_work);
+    // A backup is noted between passes, and under load the log may never end.
+    if (gate_.backup() && !surveying && !last) break;
+  }
+}
+
+void Archiver::halt(const ForeignArchive& proof) {
+  alarm_.guard([&] { refuse_old_disk(setup_.database.path(), setup_.archive, proof); });
+  writer_.reset();
+  gate_.close();
+  gate_.on_failure(proof.what());  // Last, since it lets a start go on to look at the alarm.
+}
+
+// From now on the archive need only reach back to this backup.
+void Archiver::note_backup(CommitNumber commit) {
+  if (!try_to_load_state()) return;
+  const bool first = std::exchange(state_->lacks_backup, false);  // It may precede the first file.
+  state_->needed_from = first ? commit : std::max(state_->needed_from.value_or(0), commit);
+  shows_no_backup_ = false;
+  if (found_empty_) state_->place.reset();
+  std::ignore = try_to_save();  // The next survey tries again, and reports.
+  survey_due_ = {};
+}
+
+void Archiver::load_state() {
+  const CommitNumber recovered = source_.epochs.back().after;
+  const bool unrecorded =
+      recovered > 0 && !ArchiveState::is_in(setup_.database) && setup_.is_inherited();
+  try {
+    saved_ = state_ = ArchiveState::read(setup_.database, source_.history);
+  } catch (const Corrupt&) {
+    if (gate_.announced() == 0 && !gate_.backup()) throw;
+    state_ = ArchiveState::blank(source_.history);  // The backup makes up for what it knew.
+  }
+  if (!unrecorded) return;
+  // A server of 0.1 may have given this folder files, up to any commit.
+  state_->place = ArchiveState::place_of(setup_.archive);
+  state_->newest_file = recovered;
+  std::ignore = try_to_save();
+}
+
+bool Archiver::try_to_load_state() {
+  try {
+    if (!state_) load_state();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): open() reports it.
+  }
+  return state_.has_value();
+}
+
+void Archiver::open() {
+  const bool loaded = try_to_load_state();  // Its failure must not hide an old disk.
+  const std::string name = history_folder_name(source_.history);
+  const auto found = Directory::find(setup_.archive / name);
+  if (found) {
+    require_confirmed_commits(*found, source_.history, source_.epochs);
+    require_confirmed_accounts(*found, newest_accounts_);
+    passed_.look(*found, source_.history, source_.epochs, newest_accounts_,
+                 std::exchange(starting_, false) ? passed_files_wait : Duration());
+  }
+  if (!loaded) load_state();
+  if (found && !survey_) make_up_for_earlier_releases(*found);
+  noted_file_.reset();
+  source_.newest_file = state_->newest_file;
+  require_its_files(found);
+  // Not the folders above, whose absence may mean that a disk is not mounted.
+  if (fs::create_directory(setup_.archive)) Directory(setup_.archive / "..").force();
+  const Directory archive(setup_.archive);
+  if (!setup_.serves) {
+    require_live(archive, pedigree_);
+  } else if (auto attendance = take_archive_over(archive, pedigree_)) {
+    attendance_ = std::move(attendance);
+  }
+  const Directory folder = archive.make_child(name);
+  writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
+                  /*for_backup=*/gate_.announced() > afresh_for_);
+  if (setup_.serves) try_to_date(folder, setup_.database);
+  survey_.emplace(folder, source_.history);
+  if (state_->place != ArchiveState::place_of(setup_.archive)) survey_->force_all();
+  if (!state_->needed_from) need_all_of(folder);
+  survey_due_ = {};
+}
+
+// For a database that knows of no backup.
+void Archiver::need_all_of(const Directory& folder) {
+  const bool is_fresh = std::exchange(state_->lacks_backup, true) && !state_->newest_file;
+  if (const auto files = archived_files(folder); !files.empty()) {
+    state_->needed_from =
+        start_of(files.front(), header_of(folder, source_.history, files.front()));
+  } else if (state_->place && !is_fresh) {
+    state_->needed_from = 0;  // Its files are elsewhere, and nothing says where they began.
+    std::ignore = try_to_save();
+  }
+}
+
+// What they did not record shows only until this run writes to the archive.
+void Archiver::make_up_for_earlier_releases(const Directory& folder) {
+  require_no_unrecorded_successor(Directory(setup_.archive), pedigree_, source_.epochs,
+                                  state_->later_history);
+  state_->later_history.reset();
+  const auto from = state_->needed_from;
+  shows_no_backup_ = from && shows_no_backup(folder, source_.history, *from);
+}
+
+// A backup may be a scheduled one, so it does not show that the disk is mounted. The folder does.
+void Archiver::require_its_files(const std::optional<Directory>& folder) {
+  found_empty_ = false;
+  if (!is_known_place(setup_.database, *state_, setup_.archive)) return;
+  require_mounted(setup_.database, setup_.archive, source_.history, state_->has_had_files());
+  found_empty_ = state_->has_had_files() && (!folder || archived_files(*folder).empty());
+  if (!found_empty_) return;
+  throw Error(fmt::format(
+      "{} no longer has its files. Put them back, or take a new backup to begin it afresh",
+      setup_.archive.string()));
+}
+
+// A predecessor that is healthy leaves in a moment, which saves copying its files.
+Directory Archiver::take_over(const Directory& folder) {
+  constexpr int most_looks = 20;
+  await_log();
+  for (int look = 0; look < most_looks && has_writer(folder); ++look) {
+    std::ignore = gate_.wait_for_work(interval / most_looks, /*eager=*/false);
+  }
+  if (!fence_) fence_.emplace(*setup_.reign);
+  return fence_->claim(folder, /*for_backup=*/gate_.announced() > afresh_for_);
+}
+
+LogExcerpt Archiver::read_log() {
+  LogExcerpt excerpt = store_->tail().read();
+  if (excerpt.skipped) {
+    for (ExtentIndex index = 0; const Extent& extent : store_->recovered_extents()) {
+      merge_grant(source_.extents, {index++, extent});
+    }
+  }
+  for (const ExtentRecord& grant : excerpt.extents) merge_grant(source_.extents, grant);
+  if (excerpt.accounts) source_.accounts = std::move(excerpt.accounts);
+  const auto& changes = excerpt.account_records;
+  const AccountsMark last = changes.empty() ? mark_of(source_.accounts) : mark_of(changes.back());
+  if (last.revision > newest_accounts_.revision) newest_accounts_ = last;
+  return excerpt;
+}
+
+void Archiver::await_log() {
+  gate_.await_log([this] { return store_->tail().is_confirmed(); });
+}
+
+void Archiver::write(const LogExcerpt& excerpt) {
+  gate_.on_attempt(excerpt.through());
+  if (const auto had = writer_->through();
+      (had || excerpt.skipped) && had.value_or(0) < excerpt.after) {
+    gate_.on_gap(excerpt.after);
+  }
+  // The excerpt was read before any later backup chose its state, however slow this write is.
+  const std::uint64_t announced = gate_.announced();
+  if (announced > afresh_for_) await_log();
+  if (announced > afresh_for_ && writer_->begin_afresh(excerpt)) {
+    afresh_for_ = announced;
+    gate_.on_prepared(announced);
+  }
+  writer_->append(excerpt, [this] { await_log(); });
+  source_.accounts = accounts_after(std::numeric_limits<CommitNumber>::max(),
+                                    std::move(source_.accounts), excerpt);
+  const auto file = writer_->current_file();
+  if (file && !noted_file_) passed_.renew();
+  if (std::exchange(noted_file_, file) == file) return;
+  state_->place = ArchiveState::place_of(setup_.archive);
+  state_->newest_file = file;
+  if (!state_->needed_from) state_->needed_from = excerpt.after;
+  survey_due_ = {};
+}
+
+void Archiver::survey() {
+  passed_.look(writer_->folder(), source_.history, source_.epochs, newest_accounts_);
+  std::optional<std::string> problem = try_to_save();
+  try {
+    const auto gap =
+        survey_->last_gap(state_->needed_from.value(), writer_->current_file().value());
+    if (gap) {
+      gate_.on_gap(*gap);
+      problem = fmt::format(
+          "the archive has a gap that ends at commit {}, so it cannot carry earlier backups past "
+          "it; put back any files that were moved, or take a new backup",
+          *gap);
+    } else if (setup_.slow_work == std::launch::async) {
+      scrub_.look(writer_->folder(), survey_->unread(),
+                  {writer_->current_file().value(), writer_->forced_bytes()});
+    }
+  } catch (const Error& error) {
+    problem = fmt::format("the archive may have a gap, as {}; take a new backup", error.what());
+  }
+  if (!problem && (state_->lacks_backup || shows_no_backup_)) {
+    problem =
+        "the archive has no backup to carry forward, so it cannot restore this history; take a new "
+        "backup";
+  }
+  gate_.on_survey(std::move(problem));
+  survey_due_ = gate_.now() + survey_interval;  // From its end, however long it took.
+}
+
+// Returns the problem, if there is one. It must not stop the archive, as the database's disk may
+// be the one that is failing.
+std::optional<std::string> Archiver::try_to_save() {
+  try {
+    if (state_ != saved_) state_->write(setup_.database);
+    saved_ = state_;
+    if (!linked_ && writer_ && writer_->current_file()) {  // It has accepted this database.
+      link_archive(setup_.database, setup_.archive / history_folder_name(source_.history));
+      linked_ = true;
+    }
+    return std::nullopt;
+  } catch (const Error& error) {
+    return fmt::format("the archive's state cannot be recorded: {}", error.what());
+  }
+}
+
+ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder,
+                               const RevocableRef<Store>& store, ArchiveGate& gate, Alarm& alarm,
+                               Use use)
+    : archiver_(
+          {.archive = fs::absolute(archive),
+           .database = folder.directory(),
+           .is_inherited = [&folder] { return folder.is_inherited(); },
+           .tail_bytes = use == Use::catching_up ? 0 : ArchiveTail::usual_bytes,
+           .reign = use == Use::succeeding ? std::optional(store->replica().log().progress().term)
+                                           : std::nullopt,
+           .serves = use != Use::catching_up},
+          store, gate, alarm),
+      thread_(net::start_thread("strake-archive", [this] {
+        set_priority(Priority::urgent);  // Commits wait for it, as for the log's thread.
+        archiver_.run();
+      })) {
+  archiver_.open_gate();
+}
+
+}  // namespace strake::server

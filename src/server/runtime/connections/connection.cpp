@@ -1,0 +1,317 @@
+#include "runtime/connections/connection.hpp"
+
+#include <fmt/core.h>
+
+#include "model/limits.hpp"
+#include "runtime/connections/complaints.hpp"
+#include "runtime/connections/link_figures.hpp"
+#include "runtime/connections/service_host.hpp"
+
+namespace strake::server {
+namespace {
+
+using Flow = net::Channel::Flow;
+
+constexpr std::size_t messages_per_turn = 4;
+constexpr std::size_t most_pages_in_front = 64;
+constexpr std::ptrdiff_t most_cold_pages_in_front = 16;
+constexpr std::size_t large_message = 32 * limits::kib;
+
+// A reply that follows pages waits for these to cross the link, and for the rest of their frame.
+constexpr int most_unsent_in_kernel = 32 * limits::kib;
+// A fast link has this much left to send while the next pages are built.
+constexpr std::size_t most_backlog_to_build = 4 * net::Channel::slice;
+constexpr std::size_t most_waiting_bytes = 2 * limits::mib;
+
+bool gives_way(const protocol::ClientMessage& message) {
+  const auto* fetch = std::get_if<protocol::Fetch>(&message.request);
+  const auto is_cold = [](const protocol::PageRequest& page) { return !page.part && !page.base; };
+  return fetch != nullptr &&
+         (fetch->bulk || fetch->pages.size() > most_pages_in_front ||
+          std::ranges::count_if(fetch->pages, is_cold) > most_cold_pages_in_front);
+}
+
+}  // namespace
+
+Connection::Connection(std::uint64_t id, IncomingClient incoming_client, ServiceHost& host)
+    : id_(id),
+      peer_(incoming_client.peer),
+      host_(host),
+      incoming_client_(std::move(incoming_client)),
+      memory_(host.pool_, id, peer_, [this] {
+        ousted_ = true;
+        Task::wake();
+      }) {
+  std::ignore = incoming_client_->channel->withdraw();
+  incoming_client_->channel->limit_unsent(most_unsent_in_kernel);
+}
+
+std::shared_ptr<Connection> Connection::shared() {
+  return std::static_pointer_cast<Connection>(shared_from_this());
+}
+
+void Connection::open(const protocol::Hello& hello, std::size_t seats) {
+  host_.use_service([&] {
+    auto session = host_.service_.on_open(shared(), peer_, hello, seats);
+    const Latched hold(latch_);
+    session_ = std::move(session);
+  });
+  if (!session_) return finish();
+  host_.workers_.add(shared());
+  Task::wake();  // For all that has happened to it so far.
+}
+
+void Connection::respond() {
+  latch_.lock();
+  const auto session = session_;
+  latch_.unlock();
+  if (session && !host_.alarm_.sounded()) host_.service_.respond(*session);
+}
+
+void Connection::dismiss(const protocol::Failure& last_words) {
+  const Latched hold(latch_);
+  if (!ending_) last_words_ = last_words;
+  Task::wake();
+}
+
+void Connection::describe(core::HostReport& report) {
+  const Latched hold(latch_);
+  if (incoming_client_)
+    report.links[peer_.address] = measure_link(incoming_client_->channel->descriptor());
+}
+
+void Connection::send(const protocol::ServerFrame& frame) {
+  const Latched hold(latch_);
+  if (ending_) return;
+  net::Channel& channel = *incoming_client_->channel;
+  if (auto ack = intake_.ack(LeaseClock::now(), true)) channel.queue(std::move(*ack));
+  if (flow_ == Flow::idle) {
+    note(channel.send(frame));
+  } else {
+    channel.queue(encode(frame));
+  }
+  weigh();
+  if (held_back_ && held_back_.exchange(false)) Task::wake();
+}
+
+bool Connection::congested(unsigned under_way) {
+  const Latched hold(latch_);
+  if (!ending_ && !backed_up()) return under_way > 0 && host_.pool_.tight();
+  pages_wait_ = true;
+  return true;
+}
+
+void Connection::wake() {
+  ServiceHost::Woken* const woken = ServiceHost::woken_by_this_thread;
+  woken != nullptr ? woken->push_back(shared()) : Task::wake();
+}
+
+void Connection::resume() { Task::wake(); }
+
+void Connection::close() {
+  const Latched hold(latch_);
+  end();
+}
+
+void Connection::end() {
+  if (!ending_.exchange(true)) Task::wake();
+}
+
+void Connection::note(Flow flow) {
+  flow_ = flow;
+  if (flow == Flow::more) continue_later();
+}
+
+bool Connection::backed_up() const {
+  const std::size_t most = host_.pool_.tight() ? net::Channel::slice : most_backlog_to_build;
+  return flow_ == Flow::blocked || incoming_client_->channel->backlog() > most;
+}
+
+void Connection::weigh() {
+  const net::Channel& channel = *incoming_client_->channel;
+  const std::size_t coming = channel.arriving() + intake_.memory() + untaken_;
+  if (memory_.cover(coming + unbuilt_ + channel.backlog())) return;
+  ousted_ = true;
+  end();
+}
+
+void Connection::run(Reasons reasons) {
+  try {
+    if (!std::exchange(watched_, true)) {
+      const Latched hold(latch_);
+      watch(incoming_client_->channel->descriptor());
+    }
+    if (write(reasons) || (reasons & reason::woken) != 0) {
+      host_.use_service([this] { respond(); });
+    }
+    if ((reasons & reason::woken) != 0) {
+      const Latched hold(latch_);
+      if (last_words_) ending_ = true;
+    }
+    read(reasons);
+  } catch (const Malformed& error) {
+    const auto why = fmt::format("the server cannot accept a message: {}", error.what());
+    complain(peer_.address, why);
+    dismiss({protocol::Cause::misuse, why});
+    close();
+  } catch (const std::exception& error) {  // It lacks memory, or cannot watch the socket.
+    complain(peer_.address, fmt::format("the server cannot serve it: {}", error.what()));
+    const Latched hold(latch_);
+    incoming_client_->channel->close();
+    end();
+  }
+  if (ending_ || ousted_) finish();
+}
+
+bool Connection::write(Reasons reasons) {
+  const Latched hold(latch_);
+  if (ending_) return false;
+  if ((reasons & reason::readable) != 0) incoming_client_->channel->note_readable();
+  if (flow_ == Flow::blocked && (reasons & reason::writable) != 0) {
+    note(Flow::more);
+  } else if (flow_ == Flow::more && (reasons & reason::spare) != 0) {
+    note(incoming_client_->channel->flush());
+    weigh();
+  }
+  return pages_wait_ && !backed_up() && std::exchange(pages_wait_, false);
+}
+
+void Connection::read(Reasons reasons) {
+  hung_up_ = hung_up_ || (reasons & reason::hung_up) != 0;
+  unread_ = unread_ || (reasons & reason::readable) != 0;
+  const bool behind = (reasons & reason::spare) != 0;
+  // A writer may be waiting for its answer to a callback, which would come after that message.
+  const bool called = (reasons & reason::woken) != 0 && next_ && begins_work(*next_);
+  if (postponed_ && !behind && !called) return;
+  postponed_ = false;
+  host_.recalling_ ? await_goodbye() : serve_messages(behind, !called && worker_is_crowded());
+  exchange_heartbeats();
+}
+
+void Connection::serve_messages(bool behind, bool crowded) {
+  for (std::size_t served = 0; !ending_ && has_next() && host_.may_serve(); ++served) {
+    if (!host_.service_.is_ready_for(*session_)) return;
+    const bool fresh = fresh_work_.includes(*next_) && crowded;
+    const bool long_one = fresh || gives_way(*next_);
+    if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
+      return postpone_reading(fresh ? Work::fresh : Work::begun);
+    }
+    host_.use_service([this] { host_.service_.on_message(*session_, std::move(*next_)); });
+    next_.reset();
+  }
+}
+
+void Connection::await_goodbye() {
+  if (!std::exchange(recalled_, true)) send(host_.recall_notice_);
+  do {
+    next_.reset();
+    take_in();
+  } while (next_);
+  if (said_goodbye_) close();
+}
+
+bool Connection::has_next() {
+  if (next_) return true;
+  if (untaken_ > 0) {
+    if (!host_.service_.is_ready_for(*session_)) return false;
+    untaken_ = 0;
+  }
+  if (may_take_in()) take_in();
+  return next_.has_value();
+}
+
+bool Connection::may_take_in() {
+  const auto has_room = [this] {
+    unbuilt_ = host_.service_.waiting_bytes(*session_);
+    const Latched hold(latch_);
+    return unbuilt_ + incoming_client_->channel->backlog() < most_waiting_bytes;
+  };
+  if (has_room()) return true;
+  held_back_ = true;
+  return has_room();  // The last reply may have gone just before that.
+}
+
+void Connection::take_in() {
+  const Latched hold(latch_);
+  std::optional<Buffer> message = intake_.next();
+  while (!message && read_frame()) message = intake_.next();
+  if (!message) return;
+  next_ = decode<protocol::ClientMessage>(Decoder(*message, message->size() / 4 * 3));
+  said_goodbye_ = std::holds_alternative<protocol::Goodbye>(next_->request);
+  if (message->size() > large_message) untaken_ = message->size();
+}
+
+// Messages that must wait are read too, as far as the client's window goes, since heartbeats may be
+// behind them.
+void Connection::exchange_heartbeats() {
+  std::optional<Time> heard;
+  {
+    const Latched hold(latch_);
+    if (ending_) return;
+    while (!postponed_ && intake_.has_room() && read_frame()) {
+    }
+    if (disconnected_ && !next_ && !intake_.waiting()) ending_ = true;
+    heard = intake_.take_heard();
+    net::Channel& channel = *incoming_client_->channel;
+    const bool has_room = channel.backlog() < net::Channel::slice;
+    if (auto ack = has_room ? intake_.ack(LeaseClock::now(), false) : std::nullopt) {
+      channel.queue(std::move(*ack));
+      if (flow_ == Flow::idle) note(channel.flush());
+    }
+    weigh();
+  }
+  if (heard) host_.service_.on_heartbeat(*session_, *heard);
+}
+
+bool Connection::read_frame() {
+  if (!unread_ || disconnected_) return false;
+  net::Channel& channel = *incoming_client_->channel;
+  try {
+    if (auto frame = channel.receive_frame(limits::client_frame)) {
+      intake_.add(std::move(*frame), LeaseClock::now());
+      return true;
+    }
+  } catch (const net::Disconnected&) {
+    disconnected_ = true;
+    return false;
+  }
+  if (channel.trickled(LeaseClock::now())) intake_.note_arriving();
+  unread_ = hung_up_ || !channel.drained();
+  if (unread_) postpone_reading();
+  return false;
+}
+
+void Connection::postpone_reading(Work work) {
+  postponed_ = true;
+  continue_later(work);
+}
+
+void Connection::finish() {
+  leave();
+  std::shared_ptr<serving::Session> session;
+  {
+    const Latched hold(latch_);
+    ending_ = true;
+    net::Channel& channel = *incoming_client_->channel;
+    if (ousted_) {
+      complain(peer_.address, "the server has no room for more messages on their way");
+    } else {
+      // The kernel goes on sending what it takes now.
+      channel.limit_unsent(std::numeric_limits<int>::max());
+      if (last_words_) channel.queue(encode(protocol::ServerFrame(*last_words_)));
+      while (channel.flush() == Flow::more) {
+      }
+    }
+    channel.close();
+    incoming_client_.reset();
+    intake_ = {};
+    memory_.let_go();
+    session.swap(session_);
+  }
+  next_.reset();
+  if (session) host_.use_service([&] { host_.service_.on_close(*session); });
+  session.reset();
+  host_.forget(id_, said_goodbye_);
+}
+
+}  // namespace strake::server

@@ -1,0 +1,103 @@
+#include "runtime/health/server_health.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/link.hpp"
+#include "archive/state.hpp"
+#include "folder/generation.hpp"
+
+namespace strake::server {
+namespace {
+
+constexpr std::chrono::seconds stalled{10};
+// A read that succeeds may be of another disk, or of none.
+constexpr std::chrono::seconds failed_read_counts{10};
+
+}  // namespace
+
+Exporter ServerHealth::as_exporter(const Folder& folder) {
+  const std::filesystem::path archive = read_link(folder.directory()).archive;
+  return {generation_of(folder.directory()), archive.empty() ? 0 : ArchiveState::place_of(archive)};
+}
+
+void ServerHealth::on_monitor(std::string address) {
+  const MutexLock lock(mutex_);
+  report_.metrics_address = std::move(address);
+}
+
+void ServerHealth::on_flush(Duration took) {
+  const MutexLock lock(mutex_);
+  report_.flushes.add(took);
+}
+
+void ServerHealth::set_problem(Topic topic, const std::optional<std::string>& problem) {
+  const MutexLock lock(mutex_);
+  if (problem) {
+    complain(topic, *problem);
+  } else {
+    problems_.erase(topic);
+  }
+}
+
+void ServerHealth::on_damage(const std::string& message) {
+  const MutexLock lock(mutex_);
+  complain(Topic::damage, message);
+}
+
+void ServerHealth::on_read(const std::optional<std::string>& failure) {
+  const MutexLock lock(mutex_);
+  last_read_failed_ = failure.has_value();
+  if (!failure) return forget_failed_reads();
+  read_failed_at_ = LeaseClock::now();
+  complain(Topic::reading, *failure);
+}
+
+void ServerHealth::forget_failed_reads() {
+  if (last_read_failed_ || !problems_.contains(Topic::reading)) return;
+  if (LeaseClock::now() - read_failed_at_ < failed_read_counts) return;
+  problems_.erase(Topic::reading);
+  spdlog::info("the disk can be read again");
+}
+
+void ServerHealth::complain(Topic topic, std::string problem) {
+  if (problems_[topic] != problem) spdlog::error("{}", problem);
+  problems_[topic] = std::move(problem);
+}
+
+void ServerHealth::on_slow_commit(const std::string& line) { spdlog::warn("{}", line); }
+
+void ServerHealth::set_client_reporter(std::function<void(core::HostReport&)> reporter) {
+  const MutexLock lock(measuring_);
+  client_reporter_ = std::move(reporter);
+}
+
+core::HostReport ServerHealth::report() {
+  core::HostReport report = what_was_told();
+  if (addition_) addition_(report);
+  const MutexLock lock(measuring_);
+  report.threads = thread_times_.measure();
+  if (client_reporter_) client_reporter_(report);
+  return report;
+}
+
+core::HostReport ServerHealth::what_was_told() {
+  const Time long_ago = LeaseClock::now() - stalled;
+  const MutexLock lock(mutex_);
+  forget_failed_reads();
+  core::HostReport report = report_;
+  for (const auto& [topic, problem] : problems_) report.problems.push_back(problem);
+  archive_.add_to(report);
+  for (const std::string& folder : disk_.busy_since(long_ago)) {
+    report.problems.push_back(
+        folder == "log"
+            ? "the log's disk has stopped answering, so commits are waiting"
+            : fmt::format("the disk of {}/ has stopped answering, so requests will wait", folder));
+  }
+  return report;
+}
+
+protocol::Credentials ServerHealth::credentials(const std::optional<Accounts>& accounts) {
+  return export_credentials(accounts ? *accounts : folder_.accounts(), exporter_);
+}
+
+}  // namespace strake::server

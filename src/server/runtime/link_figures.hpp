@@ -1,9 +1,0 @@
-#pragma once
-#include "core/host_services.hpp"
-
-namespace strake::server {
-
-// What the kernel has measured of a TCP connection. All zero if it will not say.
-[[nodiscard]] core::HostReport::Link measure_link(int socket);
-
-}  // namespace strake::server

@@ -1,0 +1,104 @@
+#pragma once
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "base/alarm.hpp"
+#include "base/shared_latencies.hpp"
+#include "store/disk/directory.hpp"
+
+namespace strake::server {
+
+class FreshWork;
+class Worker;
+class Workers;
+
+// Takes the result of a call that makes a descriptor. Throws std::system_error if that failed.
+[[nodiscard]] Descriptor own_descriptor(int number, const char* failure);
+
+// Why a task is being run: any of these together.
+using Reasons = std::uint8_t;
+namespace reason {
+inline constexpr Reasons readable = 1;
+inline constexpr Reasons writable = 2;
+inline constexpr Reasons hung_up = 4;
+inline constexpr Reasons woken = 8;   // Task::wake() was called.
+inline constexpr Reasons spare = 16;  // It is the turn that Task::continue_later() asked for.
+}  // namespace reason
+
+// What a worker does for one socket or timer. Its turns come one at a time. Each should be short,
+// and must not wait for the disk or the network.
+class Task : public std::enable_shared_from_this<Task> {
+ public:
+  Task();
+  virtual ~Task() = default;
+
+  // These two may be called from any thread. They do nothing unless the task has been added to the
+  // workers, and has not left.
+  void wake();
+  // Asks for a turn behind the tasks that have been woken or have news of their socket. Work that
+  // has begun may hold locks, so it has a line apart from the backlog of fresh work.
+  enum class Work : std::uint8_t { begun, fresh };
+  void continue_later(Work work = Work::begun);
+  // During a turn: whether work is arriving faster than this worker can do it.
+  [[nodiscard]] static bool worker_is_crowded();
+  // Has the workers give it turns for its one descriptor too. It must have been added, and must not
+  // leave meanwhile. Throws std::system_error.
+  void watch(int descriptor);
+
+ protected:
+  // Asks for no more turns. Call it before closing the descriptor.
+  void leave();
+
+ private:
+  friend class Worker;
+  friend class Workers;
+
+  // The task hears that its descriptor is readable or writable only when it becomes so.
+  virtual void run(Reasons reasons) = 0;
+
+  std::atomic<std::uint8_t> state_;
+  // Set before it is first present.
+  Workers* workers_ = nullptr;
+  Worker* home_ = nullptr;
+  Worker* deputy_ = nullptr;
+  std::uint64_t number_ = 0;
+
+  int descriptor_ = -1;
+};
+
+// The threads that serve the clients. Each task has a home worker, for the sake of the CPU's cache,
+// and a second that takes it when the first is busy. So a worker that stalls delays few tasks
+// besides the one that it is running.
+//
+// 1. Tasks with news go in the order that it came.
+// 2. Tasks that continue later take turns, and go when there is no news, or for a fifth of the time
+//    if there always is.
+// 3. A worker sleeps only when no task waits for it. Fresh work waits for any worker.
+class Workers {
+ public:
+  // A task that throws sounds the alarm.
+  Workers(std::size_t count, Alarm& alarm);
+  Workers(const Workers&) = delete;
+  Workers& operator=(const Workers&) = delete;
+  ~Workers();
+
+  // Keeps the task until it leaves. From any thread.
+  void add(const std::shared_ptr<Task>& task);
+  // How long tasks in front have waited for their turns.
+  [[nodiscard]] Latencies waits() const { return waits_.sum(); }
+
+ private:
+  friend Task;
+
+  void postpone(Task& task);
+  void stop();
+
+  const std::unique_ptr<FreshWork> backlog_;
+  SharedLatencies waits_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::atomic<std::size_t> added_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace strake::server

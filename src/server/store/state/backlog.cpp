@@ -1,0 +1,63 @@
+#include "store/state/backlog.hpp"
+
+#include "base/check.hpp"
+
+namespace strake::storage {
+
+void Backlog::add(const Entry& entry) {
+  const MutexLock lock(mutex_);
+  changes_.insert(changes_.end(), entry.changes.begin(), entry.changes.end());
+  const std::uint64_t growth = entry.growth + entry.left_behind;
+  marks_.push_back(
+      {entry.after, front_ + changes_.size(), entry.weight, growth, entry.large_weight});
+  weight_ += entry.weight;
+  growth_ += growth;
+  large_weight_ += entry.large_weight;
+  total_weight_ += entry.weight;
+  advance();
+}
+
+std::optional<Backlog::Batch> Backlog::take(std::size_t limit) {
+  const MutexLock lock(mutex_);
+  const auto begin = changes_.begin() + static_cast<std::ptrdiff_t>(next_ - front_);
+  const auto count = std::min(changes_.end() - begin, static_cast<std::ptrdiff_t>(limit));
+  if (count == 0) return std::nullopt;
+  batches_out_.insert(next_);
+  return Batch{std::exchange(next_, next_ + count), {begin, begin + count}};
+}
+
+void Backlog::hand_back(const Batch& batch, bool cleaned) {
+  const MutexLock lock(mutex_);
+  const auto out = batches_out_.find(batch.first);
+  check(out != batches_out_.end(), "a batch is handed back once");
+  batches_out_.erase(out);
+  if (!cleaned) next_ = std::min(next_, batch.first);
+  advance();
+}
+
+Backlog::Batch Backlog::peek(std::uint64_t from, std::size_t limit) const {
+  const MutexLock lock(mutex_);
+  from = std::max(from, front_);
+  const auto begin = changes_.begin() + static_cast<std::ptrdiff_t>(from - front_);
+  return {from,
+          {begin, begin + std::min(changes_.end() - begin, static_cast<std::ptrdiff_t>(limit))}};
+}
+
+void Backlog::advance() {
+  const std::uint64_t done = batches_out_.empty() ? next_ : std::min(next_, *batches_out_.begin());
+  changes_.erase(changes_.begin(), changes_.begin() + static_cast<std::ptrdiff_t>(done - front_));
+  front_ = done;
+  for (; !marks_.empty() && marks_.front().end <= done; marks_.pop_front()) {
+    cleaned_ = marks_.front().after;
+    weight_ -= marks_.front().weight;
+    growth_ -= marks_.front().growth;
+    large_weight_ -= marks_.front().large_weight;
+  }
+}
+
+ReplayPoint Backlog::cleaned() const {
+  const MutexLock lock(mutex_);
+  return cleaned_;
+}
+
+}  // namespace strake::storage

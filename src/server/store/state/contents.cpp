@@ -1,0 +1,118 @@
+#include "store/state/contents.hpp"
+
+#include "base/containers.hpp"
+#include "model/limits.hpp"
+#include "store/log/writer.hpp"
+
+namespace strake::storage {
+namespace {
+
+// The memory that indexing takes for each commit, and for each page of one, beyond the redo.
+constexpr std::uint64_t index_overhead = 192;
+
+}  // namespace
+
+Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
+                   std::uint64_t memory_bytes, bool importing)
+    : file(disk, root.identity, memory_bytes),
+      second_copy(disk, root.identity),
+      kept_log(segments),
+      index(memory_bytes, *snapshots, file.slabs(), kept_log),
+      builder(index, file, second_copy, kept_log,
+              [this](PageId page) { return ledger.file_of(page); }),
+      ledger(disk, root.identity.salt),
+      backlog(root.replay),
+      page_limit(index, builder, importing),
+      small_commit_bytes_(std::min<std::uint64_t>(limits::small_commit, memory_bytes / 128)),
+      last_commit_(root.replay.commit) {}
+
+void Contents::apply(Group& group, bool serving, bool admitted) {
+  ledger.accounts().add(group);
+  for (const LogRecord& record : group.records) {
+    if (const auto* term = std::get_if<TermRecord>(&record)) {
+      ledger.add(LoggedTerm{*term, group.end.address});
+    }
+  }
+  Backlog::Entry entry;
+  const std::uint64_t copied = reassembler_.read(group, [&]<class Item>(const Item& item) {
+    if constexpr (std::is_same_v<Item, Reassembled>) {
+      commit(item, entry, serving, admitted);
+    } else {
+      ledger.add(item);
+    }
+  });
+
+  entry.after = {last_commit_, reassembler_.resume(group.end)};
+  const std::uint64_t unfinished = reassembler_.unfinished_bytes();
+  entry.weight += group.bytes.size() + unfinished_bytes_ + copied - unfinished;
+  entry.large_weight += copied;
+  // The cleaner may fold whatever is in the backlog, so a snapshot must never be taken before it.
+  if (serving) publish();
+  backlog.add(entry);
+  if (serving && admitted) admitted_growth -= entry.growth;
+  unfinished_bytes_ = unfinished;
+}
+
+void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serving,
+                      bool admitted) {
+  const auto& [id, number, parts] = whole;
+  // Replay may begin before commits that the checkpoint holds, for a later one's first part. A
+  // standby whose log was damaged there is sent those commits again.
+  if ((!serving || !admitted) && number <= last_commit_) return;
+  if (number != last_commit_ + 1) throw Malformed("a commit is missing before this one");
+  last_commit_ = number;
+
+  std::uint64_t leading = 0;
+  for (std::size_t i = 0; i + 1 < parts.size(); ++i) leading += parts[i].redo.size();
+  const bool large = is_large(leading);
+  if (serving && admitted && !large) small_leading_bytes -= leading;
+
+  SmallVector<const Redo*, 4> redos;
+  for (const auto& part : parts) redos.push_back(&part.redo);
+  index.aside().note(number, {redos.data(), redos.size()});
+  if (const auto order = revision_order_in(*redos.back())) index.revisions().obey(*order, number);
+
+  for (const auto& [part, logged, address] : parts) {
+    SmallVector<PageId, 16> ids;
+    for (const PageRedo& page : part.pages()) ids.push_back(page.page);
+    index.warm({ids.data(), ids.size()});
+    for (const PageRedo& page : part.pages()) {
+      const std::uint64_t offset = page.records.data() - part.encoded().data();
+      const auto size = static_cast<std::uint32_t>(page.records.size());
+      Change change{logged.part(offset, size), {address + offset, size}};
+      entry.left_behind += index.left_by_change(page.page);
+      if (index.append(page.page, number, std::move(change), page.growth) && serving) {
+        builder.refresh(page.page);
+      }
+      entry.changes.push_back({page.page, number});
+      entry.growth += page.growth;
+    }
+    if (serving && admitted) page_limit.indexed(part);
+    const std::uint64_t overhead = (part.pages().size() + 1) * index_overhead;
+    entry.weight += overhead;
+    if (large) entry.large_weight += LogWriter::room_for(part.size()) + overhead;
+  }
+  ledger.add(Receipt{{id.epoch, id.session}, id.sequence, number});
+}
+
+Snapshot Contents::publish() {
+  // The former state is dropped outside the lock.
+  if (!published() || published()->commit() != last_commit_) {
+    std::optional state = snapshots->pin(last_commit_);
+    const MutexLock lock(mutex_);
+    newest_.swap(state);
+  }
+  return *published();
+}
+
+Snapshot Contents::newest() const {
+  const MutexLock lock(mutex_);
+  return *newest_;
+}
+
+std::uint64_t Contents::old_version_bytes() const {
+  const SpaceUse kept = index.space_use();
+  return kept.old_memory + kept.old_disk + kept_log.bytes();
+}
+
+}  // namespace strake::storage
