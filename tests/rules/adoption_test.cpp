@@ -175,7 +175,7 @@ TEST_F(S7AtFullSize, W10APageDoesNotOutlastTheAdoptionsOnIt) {
     return id;
   };
   const FileId imports = a.db.update([](Transaction& tx) { return tx.create_file("imports"); });
-  std::optional<client::Work> ending(std::in_place, client, client::Lineage{});
+  std::optional<client::Work> ending(std::in_place, client, client::Inheritance{});
   const ObjectId guess = after(add(*ending, ending->place(file, 8)));
   {
     client::Work import(client, {});

@@ -338,7 +338,7 @@ TEST_F(W5, H4ARepairEndsIfAPageThatItTookForLostReadsAgain) {
   clean();
   damage(page_of(p));
   const auto tool = connect();
-  client::Work update(*tool, client::Lineage{});
+  client::Work update(*tool, client::Inheritance{});
   const lost::SalvageView salvage(update, {}, {page_of(p)});
   EXPECT_FALSE(salvage.page(page_of(p)).find(serial_of(p)));
   flip(page_of(p));
@@ -915,7 +915,7 @@ class Catalogue : public W5Index {
  protected:
   // Returns its root.
   PageId make_drawn(IndexId id, const char* name, ObjectId keel) {
-    api::Attempt attempt(connect(), client::Lineage{});
+    api::Attempt attempt(connect(), client::Inheritance{});
     api::make_index_at(attempt.open(), id);
     api::assign_key(attempt.open(), api::roots::indexes, name, fmt::underlying(id));
     const PageId root = api::root_of(attempt.open().work, id);
@@ -1224,7 +1224,7 @@ class LostNodes : public W5, public testing::WithParamInterface<int> {
 
   void change(PageId root, auto how) {
     const auto client = connect();
-    client::Work update(*client, client::Lineage{});
+    client::Work update(*client, client::Inheritance{});
     tree::Editor editor(/*beside_others=*/false);
     how(tree::Tree(update, root), editor);
     update.commit();

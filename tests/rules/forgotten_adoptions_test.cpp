@@ -17,7 +17,7 @@ TEST_F(W10, AFinishedTransactionReturnsNoPageWhoseAdoptionsAreForgotten) {
   client::Client creator = connect("creator");
   client::Client adopter = connect("adopter");
 
-  std::optional<Work> finished(std::in_place, creator, client::Lineage{});
+  std::optional<Work> finished(std::in_place, creator, client::Inheritance{});
   const ObjectId created = finished->place(file, 1);
   const ObjectId next = object_id(page_of(created), serial_of(created) + 1);
   std::vector<PageId> pages(17'000);

@@ -13,10 +13,10 @@ Attempt::Attempt(std::shared_ptr<client::Client> client, bool managed) : managed
   open_.emplace(std::move(client));
 }
 
-Attempt::Attempt(std::shared_ptr<client::Client> client, const client::Lineage& lineage,
+Attempt::Attempt(std::shared_ptr<client::Client> client, const client::Inheritance& inherited,
                  bool managed)
     : managed_(managed) {
-  client::Work& work = open_.emplace(std::move(client), lineage).work;
+  client::Work& work = open_.emplace(std::move(client), inherited).work;
   id_ = work.id();
   work.participant().reword_with([&state = *open_](const protocol::Failure& failure) {
     return state.key_errors.reword(failure, state.work.sought_keys());

@@ -36,14 +36,14 @@ class Attempt {
 
     explicit Open(std::shared_ptr<client::Client> owner)
         : client(std::move(owner)), work(*client) {}
-    Open(std::shared_ptr<client::Client> owner, const client::Lineage& lineage)
-        : client(std::move(owner)), work(*client, lineage) {}
+    Open(std::shared_ptr<client::Client> owner, const client::Inheritance& inherited)
+        : client(std::move(owner)), work(*client, inherited) {}
   };
 
   // A view, and an update. A `managed` one leaves its commit and its end to the loop that reruns
   // it.
   explicit Attempt(std::shared_ptr<client::Client> client, bool managed = false);
-  Attempt(std::shared_ptr<client::Client> client, const client::Lineage& lineage,
+  Attempt(std::shared_ptr<client::Client> client, const client::Inheritance& inherited,
           bool managed = false);
 
   // Throws Misuse after the end.

@@ -46,7 +46,7 @@ View Database::begin_view(std::string_view token) {
 }
 
 Transaction Database::begin() {
-  return Transaction(std::make_shared<api::Attempt>(client(), client::Lineage{}));
+  return Transaction(std::make_shared<api::Attempt>(client(), client::Inheritance{}));
 }
 
 TransactionId Database::new_transaction_id() { return client()->new_transaction_id(); }

@@ -18,9 +18,9 @@ thread_local TransactionId latest_commit;
 class Reruns {
  public:
   // With `one_state`, every attempt reads the same snapshot.
-  Reruns(Client& client, client::Lineage lineage, bool one_state = false)
-      : client_(client), lineage_(std::move(lineage)), one_state_(one_state) {}
-  [[nodiscard]] const client::Lineage& lineage() const { return lineage_; }
+  Reruns(Client& client, client::Inheritance inherited, bool one_state = false)
+      : client_(client), inherited_(std::move(inherited)), one_state_(one_state) {}
+  [[nodiscard]] const client::Inheritance& inherited() const { return inherited_; }
 
   // Called while the failure is being handled. Returns when it is time for the next attempt, or
   // throws the failure again. `attempt` has ended, or is null if it could not begin.
@@ -31,7 +31,7 @@ class Reruns {
       if (is_late_since(client_.now())) throw;
       // One loss may be bad luck. After two, an update that wrote the object that it lost queues
       // with others that lose thereabouts.
-      lineage_.queues = ++losses_ >= 2;
+      inherited_.queues = ++losses_ >= 2;
     } catch (const SnapshotExpired&) {
       if (one_state_ || is_late_since(client_.now())) throw;
     } catch (const Unavailable&) {
@@ -47,22 +47,22 @@ class Reruns {
       if (std::exchange(failovers_, failovers) != failovers && !waited && ++moves_ <= most_moves) {
         deadline_ = never;
       }
-      if ((lineage_.id && attempt == nullptr) || is_late_since(waited ? began : client_.now()))
+      if ((inherited_.id && attempt == nullptr) || is_late_since(waited ? began : client_.now()))
         throw;
     }
-    lineage_.born = lineage_.born.value_or(began);
+    inherited_.born = inherited_.born.value_or(began);
     // A reservation waits at the server, for just as long as it must.
-    if (lineage_.reservation.empty()) client_.back_off(lineage_.retries);
-    ++lineage_.retries;
+    if (inherited_.reservation.empty()) client_.back_off(inherited_.retries);
+    ++inherited_.retries;
   }
 
   // The next attempt will queue for a lost object before reading it. That is only for objects that
   // it writes: mere readers in the writers' queue would make it longer than it can serve.
   void learn_from(Attempt& ended) {
-    lineage_.reservation = ended.take_reservation();
-    const ObjectId lost = lineage_.last_loss = ended.lost_write().value_or(ObjectId{});
-    if (lost != ObjectId{} && std::ranges::count(lineage_.contested, lost) == 0) {
-      lineage_.contested.push_back(lost);
+    inherited_.reservation = ended.take_reservation();
+    const ObjectId lost = inherited_.last_loss = ended.lost_write().value_or(ObjectId{});
+    if (lost != ObjectId{} && std::ranges::count(inherited_.contested, lost) == 0) {
+      inherited_.contested.push_back(lost);
     }
   }
 
@@ -73,7 +73,7 @@ class Reruns {
   }
 
   Client& client_;
-  client::Lineage lineage_;
+  client::Inheritance inherited_;
   bool one_state_;
   Time deadline_ = never;
   unsigned breaks_ = 0;
@@ -141,7 +141,7 @@ void run(Client& client, Reruns reruns, const Body& body, Begin begin, Finish fi
     std::shared_ptr<Attempt> attempt;
     bool in_body = false;
     try {
-      attempt = begin(reruns.lineage());
+      attempt = begin(reruns.inherited());
       in_body = true;
       run_body(client, body, attempt);
       in_body = false;
@@ -174,7 +174,7 @@ TransactionId last_committed() { return latest_commit; }
 
 void run_view(const std::shared_ptr<Client>& client, const Body& body,
               const std::optional<protocol::SnapshotName>& shared) {
-  const auto begin = [&](const client::Lineage&) {
+  const auto begin = [&](const client::Inheritance&) {
     auto attempt = std::make_shared<Attempt>(client, true);
     if (shared) attempt->open().work.join(*shared);
     return attempt;
@@ -189,8 +189,8 @@ std::optional<CommitNumber> run_update(const std::shared_ptr<Client>& client, co
   std::optional<CommitNumber> commit;
   run(
       *client, {*client, {.id = options.id, .label = std::move(options.label)}}, body,
-      [&](const client::Lineage& lineage) {
-        return std::make_shared<Attempt>(client, lineage, true);
+      [&](const client::Inheritance& inherited) {
+        return std::make_shared<Attempt>(client, inherited, true);
       },
       [&](Attempt& attempt) {
         commit = commit_and_settle(*client, attempt, start);

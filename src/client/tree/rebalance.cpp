@@ -151,7 +151,7 @@ bool is_wide(client::Client& client, PageId id) {
 // server's longest patience loses only the turn.
 Turn take_turn(client::Client& client, PageId root) {
   auto turn = std::make_unique<Work>(
-      client, client::Lineage{.label = "index upkeep", .retries = retries_for_most_patience});
+      client, client::Inheritance{.label = "index upkeep", .retries = retries_for_most_patience});
   std::ignore = turn->find_for_update(object_id(root, first_bucket_serial));
   return Turn(turn.release());
 }
@@ -199,8 +199,9 @@ std::vector<RebalanceTask> rebalance(client::Client& client,
     std::optional<Work> turn;
     const auto crowded = std::ranges::find_if(tasks, &RebalanceTask::crowded);
     if (crowded != tasks.end() &&
-        !await_turn(turn.emplace(client, client::Lineage{.label = "index upkeep", .yields = true}),
-                    *crowded)) {
+        !await_turn(
+            turn.emplace(client, client::Inheritance{.label = "index upkeep", .yields = true}),
+            *crowded)) {
       lost = std::exchange(tasks, {});
     }
     while (!tasks.empty()) {

@@ -22,7 +22,7 @@ void Feed::on_ack(Ack ack, Time now) {
   const bool fresh = ack.stream != stream_.id;
   if (fresh) {
     stream_ = {.id = ack.stream,
-               .lineage = ack.lineage,
+               .state_id = ack.state_id,
                .whole = replica_.log().progress().appended.address,
                .sent = ack.start};
     if (!parts_.in_sync(name_)) lateness_ = {};
@@ -105,7 +105,7 @@ void Feed::on_unreadable(Time now) {
   constexpr Duration time_to_mend = 3s;
   stream_.next_read = now + parts_.settings.heartbeat;
   if (stream_.sent.address > replica_.log().progress().visible.address) return;  // Too soon to say.
-  if (!on_log() && !replica_.has_had(stream_.lineage)) {
+  if (!on_log() && !replica_.has_had(stream_.state_id)) {
     stream_.fit = Fit::diverged;
     return;
   }

@@ -51,7 +51,7 @@ class Feed {
 
   struct Stream {
     std::uint64_t id = 0;
-    Lineage lineage;
+    StateId state_id;
     std::uint64_t whole = 0;
     LogPoint sent;
     std::uint64_t forced = 0;

@@ -13,7 +13,7 @@ constexpr std::uint64_t most_lost_links = 2;
 
 void Follower::restart() {
   stream_ = parts_.draw_id();
-  lineage_ = replica_.lineage();
+  state_id_ = replica_.state_id();
   start_ = shared_ = log_.progress().durable;
   received_ = taken_ = start_.address;
   whole_.reset();
@@ -145,7 +145,7 @@ void Follower::acknowledge() {
   const std::uint64_t marked = log_.progress().marked;
   const std::uint64_t own = forced();
   check(taken_ <= received_, "a standby acknowledges only what the current stream brought");
-  parts_.host.send(primary_, Ack{parts_.term, answered_, streamed_, stream_, start_, lineage_,
+  parts_.host.send(primary_, Ack{parts_.term, answered_, streamed_, stream_, start_, state_id_,
                                  taken_, own, std::min(marked, own), log_.room(), refused_});
 }
 

@@ -57,7 +57,7 @@ class Follower {
 
   std::uint64_t stream_ = 0;
   LogPoint start_;
-  Lineage lineage_;
+  StateId state_id_;
   std::optional<std::uint64_t> whole_;  // Once the primary has taken up the stream.
   bool needs_copy_ = false;
   std::uint64_t received_ = 0;

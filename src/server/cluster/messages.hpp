@@ -111,7 +111,7 @@ struct Ack {
   Time streamed;  // The same, of those that came in the bulk lane.
   std::uint64_t stream = 0;
   LogPoint start;           // It knows that to be durable.
-  Lineage lineage;          // Of its store, no later than that.
+  StateId state_id;         // Of its store, no later than that.
   std::uint64_t taken = 0;  // Its store has the stream up to this address.
   std::uint64_t forced = 0;
   std::uint64_t marked = 0;

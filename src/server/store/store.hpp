@@ -10,6 +10,7 @@
 
 #include "base/time.hpp"
 #include "model/aside.hpp"
+#include "model/epoch.hpp"
 #include "model/redo.hpp"
 #include "store/accounts.hpp"
 #include "store/as_member.hpp"
@@ -68,18 +69,6 @@ struct RevisionList {
   std::uint64_t bytes = 0;        // Of all, counting each page that they share once.
   std::uint64_t limit = 0;        // StoreOptions::revision_bytes.
 };
-
-// One run of the server. The id is random, so that two runs from one old disk differ.
-struct Epoch {
-  std::uint64_t id = 0;
-  CommitNumber after = 0;  // The newest commit when it began.
-};
-
-// The id of the epoch that made `commit`, or zero for the empty state.
-[[nodiscard]] inline std::uint64_t epoch_of(CommitNumber commit, std::span<const Epoch> epochs) {
-  const auto later = std::ranges::lower_bound(epochs, commit, {}, &Epoch::after);
-  return later == epochs.begin() ? 0 : std::prev(later)->id;
-}
 
 // Counts this epoch's appends, from 1.
 using LogPosition = std::uint64_t;

@@ -54,7 +54,7 @@ api::Attempt::Open& Loader::open(std::size_t bytes) {
     attempt_.value().commit();
   }
   if (!attempt_ || !attempt_->is_open()) {
-    attempt_.emplace(client_, client::Lineage{});
+    attempt_.emplace(client_, client::Inheritance{});
     attempt_->open().editor = tree::Editor(/*beside_others=*/false);
     attempt_bytes_ = 0;
   }

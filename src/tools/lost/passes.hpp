@@ -27,14 +27,15 @@ void for_each_page(client::Work& view, std::span<const Extent> extents, const Pr
 template <class Body>
 void run_update(client::Client& client, bool trial, Body body) {
   constexpr unsigned most_runs = 30;
-  for (client::Lineage lineage{.label = "strake lost", .born = client.now()};; ++lineage.retries) {
+  for (client::Inheritance inherited{.label = "strake lost", .born = client.now()};;
+       ++inherited.retries) {
     try {
-      client::Work work = trial ? client::Work(client) : client::Work(client, lineage);
+      client::Work work = trial ? client::Work(client) : client::Work(client, inherited);
       body(work);
       if (!trial) work.commit();
       return;
     } catch (const Conflict&) {
-      if (lineage.retries == most_runs) throw;
+      if (inherited.retries == most_runs) throw;
     }
   }
 }

@@ -8,12 +8,12 @@ void Referee::on_visible(const std::string& member, Store& store) {
   if (std::exchange(last_seen_[member], visible) == visible) return;
   auto& states = visible_[store.history()];
   if (const auto later = states.upper_bound(visible.address); later != states.begin()) {
-    const Lineage earlier = std::prev(later)->second;
+    const StateId earlier = std::prev(later)->second;
     if (!replica.has_had(earlier)) {
       complain(fmt::format("{} has another commit {} than was visible", member, earlier.commit));
     }
   }
-  const Lineage state = replica.lineage();  // It lies between the visible and the durable point.
+  const StateId state = replica.state_id();  // It lies between the visible and the durable point.
   states.emplace(replica.log().progress().durable.address, state);
 }
 
@@ -21,7 +21,7 @@ void Referee::on_serving(const std::string& member, Term term, Store& store) {
   if (const auto& states = visible_[store.history()]; !states.empty()) {
     // A successor may have begun its epoch already, but cannot have committed in it.
     const auto commit_of = [](const auto& entry) { return entry.second.commit; };
-    const Lineage newest = std::ranges::max_element(states, {}, commit_of)->second;
+    const StateId newest = std::ranges::max_element(states, {}, commit_of)->second;
     if (!store.replica().has_had(newest)) {
       complain(fmt::format("{} serves without commit {}", member, newest.commit));
     }

@@ -28,7 +28,7 @@ class Referee {
   Scheduler& scheduler_;
   const Duration read_lease_;
   // The states that have been visible, by history and log address.
-  std::map<std::uint64_t, std::map<std::uint64_t, Lineage>> visible_;
+  std::map<std::uint64_t, std::map<std::uint64_t, StateId>> visible_;
   std::map<std::string, LogPoint> last_seen_;                     // By member.
   std::map<Term, std::map<const void*, Duration>> last_willing_;  // By term.
   Term newest_served_;

@@ -19,26 +19,26 @@ constexpr std::size_t near_limit = limits::page * 3 / 2;
 constexpr std::size_t most_adopted_pages = 16384;
 constexpr std::size_t most_remote_descents = 8;
 
-protocol::Begin introduce(const Lineage& lineage, Time now) {
-  check_label(lineage.label);
-  return {.age = now - lineage.born.value_or(now),
-          .retries = lineage.retries,
-          .yields = lineage.yields,
-          .label = lineage.label,
-          .last_loss = lineage.last_loss,
-          .queues = lineage.queues};
+protocol::Begin introduce(const Inheritance& inherited, Time now) {
+  check_label(inherited.label);
+  return {.age = now - inherited.born.value_or(now),
+          .retries = inherited.retries,
+          .yields = inherited.yields,
+          .label = inherited.label,
+          .last_loss = inherited.last_loss,
+          .queues = inherited.queues};
 }
 
 }  // namespace
 
 Work::Work(Client& client) : client_(client), participant_(client, std::nullopt) {}
 
-Work::Work(Client& client, Lineage lineage)
+Work::Work(Client& client, Inheritance inherited)
     : client_(client),
-      participant_(client, introduce(lineage, client.now())),
-      id_given_(lineage.id.has_value()),
-      contested_(std::move(lineage.contested)),
-      reservation_(std::move(lineage.reservation)),
+      participant_(client, introduce(inherited, client.now())),
+      id_given_(inherited.id.has_value()),
+      contested_(std::move(inherited.contested)),
+      reservation_(std::move(inherited.reservation)),
       to_reserve_(!reservation_.empty()) {
   Lock lock = participant_.lock();
   participant_.raise_failure();
@@ -49,7 +49,7 @@ Work::Work(Client& client, Lineage lineage)
   }
   pool_generation_ = client.current_->ids.generation();
   participant_.footprint().writes = &writes_;
-  id_ = lineage.id ? *lineage.id : client.next_id();
+  id_ = inherited.id ? *inherited.id : client.next_id();
   if (id_given_) client.require_unused(lock, id_);
 }
 

@@ -10,7 +10,7 @@
 namespace strake::client {
 
 // What an update transaction inherits from its earlier attempts.
-struct Lineage {
+struct Inheritance {
   std::optional<TransactionId> id;  // Otherwise it takes a new one.
   std::string label;
   std::optional<Time> born;
@@ -30,9 +30,9 @@ struct Lineage {
 // page, writes or commits throws the same error again.
 class Work {
  public:
-  explicit Work(Client& client);          // A view. It may try writes out, but not commit.
-  Work(Client& client, Lineage lineage);  // An update. Throws Unavailable if the id is dead.
-  ~Work();                                // Aborts.
+  explicit Work(Client& client);                // A view. It may try writes out, but not commit.
+  Work(Client& client, Inheritance inherited);  // An update. Throws Unavailable if the id is dead.
+  ~Work();                                      // Aborts.
 
   [[nodiscard]] Client& client() const { return client_; }
   [[nodiscard]] bool is_view() const { return participant_.is_view(); }

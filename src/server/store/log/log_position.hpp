@@ -33,7 +33,7 @@ struct LogRank {
 
 // Names a state of a database. Another copy has had that state if it has the commit, from the same
 // epoch.
-struct Lineage {
+struct StateId {
   CommitNumber commit = 0;
   std::uint64_t epoch = 0;
 };

@@ -65,18 +65,18 @@ std::vector<Receipt> Replica::make_receipts(const ReceiptBlock& block) const {
   return parts_.contents.ledger.receipts().make_block(block);
 }
 
-Lineage Replica::lineage() const {
+StateId Replica::state_id() const {
   const CommitNumber commit = parts_.contents.newest().commit();
   const std::vector<Epoch> epochs = parts_.contents.ledger.epochs();  // No earlier than that.
   return {commit, epochs.empty() ? 0 : epochs.back().id};
 }
 
-bool Replica::has_had(const Lineage& lineage) const {
+bool Replica::has_had(const StateId& state_id) const {
   const CommitNumber newest = parts_.contents.newest().commit();
   const std::vector<Epoch> epochs = parts_.contents.ledger.epochs();
-  const auto found = std::ranges::find(epochs, lineage.epoch, &Epoch::id);
-  if (found == epochs.end()) return lineage.epoch == 0;
-  return lineage.commit <= (std::next(found) == epochs.end() ? newest : std::next(found)->after);
+  const auto found = std::ranges::find(epochs, state_id.epoch, &Epoch::id);
+  if (found == epochs.end()) return state_id.epoch == 0;
+  return state_id.commit <= (std::next(found) == epochs.end() ? newest : std::next(found)->after);
 }
 
 std::shared_ptr<CopySource> Replica::begin_copy(std::uint64_t piece_bytes) {

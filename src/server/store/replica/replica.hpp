@@ -30,8 +30,8 @@ class Replica {
   void listen_for_damage(const std::function<void()>& on_wanted);
 
   // These never wait for the disk. The first two are about the visible state.
-  [[nodiscard]] Lineage lineage() const;
-  [[nodiscard]] bool has_had(const Lineage& lineage) const;
+  [[nodiscard]] StateId state_id() const;
+  [[nodiscard]] bool has_had(const StateId& state_id) const;
   // After a restart it would ask for log from here on, at the earliest.
   [[nodiscard]] std::uint64_t recorded_durable() const { return parts_.checkpoints.root().log_end; }
   void hold_log_from(std::uint64_t address) { parts_.maintenance.holds().hold_log_from(address); }
