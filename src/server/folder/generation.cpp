@@ -42,6 +42,8 @@ std::uint64_t generation_of(const Directory& folder) {
   }
 }
 
+Lineage lineage_of(const Directory& folder) { return Lineage::numbered(generation_of(folder)); }
+
 std::uint64_t next_generation(const Directory& folder) {
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   return std::max<std::uint64_t>(generation_of(folder) + 1, now / std::chrono::milliseconds(1));

@@ -1,5 +1,6 @@
 #pragma once
 #include "archive/succession.hpp"
+#include "model/lineage.hpp"
 
 // A folder's generation rises whenever an operator makes it the database's home: by `cluster init`,
 // `force` or `dissolve`, or by beginning a new history in it. A cluster's clients pass over a
@@ -10,6 +11,7 @@ namespace strake {
 
 // Zero if there has been no such command, or its record is damaged.
 [[nodiscard]] std::uint64_t generation_of(const Directory& folder);
+[[nodiscard]] Lineage lineage_of(const Directory& folder);
 [[nodiscard]] std::uint64_t next_generation(const Directory& folder);
 // Raises that of a history's folder in an archive to the database's, and at first to the present.
 void try_to_date(const Directory& archived, const Directory& database);
