@@ -8,10 +8,10 @@ from machines import runtime_directory, take_own_network
 from harness import HANG_TIME, SOURCE, attempt, cli, skip_without, succeed
 
 
-def test_a_killed_cluster_of_format_4_serves_again():
+def expect_to_serve_again(fixture):
     os.environ["RUNTIME_DIRECTORY"] = str(runtime_directory())
     skip_without(take_own_network(), "a network of its own, for the fixture's ports")
-    succeed(attempt("tar", "-xf", SOURCE / "tests/compatibility/format-4-cluster.tar.xz"))
+    succeed(attempt("tar", "-xf", SOURCE / "tests/compatibility" / fixture))
 
     def ask(*words, account="admin", **options):
         url = Path(f"{account}.url").read_text().strip()
@@ -28,3 +28,11 @@ def test_a_killed_cluster_of_format_4_serves_again():
         succeed(ask("put", "third", input="third"))
     finally:
         cli("cluster", "stop", "yard")
+
+
+def test_a_killed_cluster_of_format_4_serves_again():
+    expect_to_serve_again("format-4-cluster.tar.xz")
+
+
+def test_a_killed_cluster_of_format_5_serves_again():
+    expect_to_serve_again("format-5-cluster.tar.xz")

@@ -127,7 +127,7 @@ TEST_P(Compatibility, ABackupRestoresWhole) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, Compatibility,
-                         testing::Values("format-1", "format-3", "format-4"));
+                         testing::Values("format-1", "format-3", "format-4", "format-5"));
 
 // The archives of earlier formats have fixtures of their own.
 using ArchiveCompatibility = Compatibility;
@@ -174,7 +174,7 @@ TEST_P(ArchiveCompatibility, CarriesTheBackupAcrossTheUpgrade) {
   expect_contents(contents(), wanted);
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, ArchiveCompatibility, testing::Values("format-4"));
+INSTANTIATE_TEST_SUITE_P(Formats, ArchiveCompatibility, testing::Values("format-4", "format-5"));
 
 }  // namespace
 }  // namespace strake::test

@@ -76,10 +76,13 @@ std::string to_text(const Accounts& accounts) {
   Json sources = Json::array();
   for (const auto& [history, commit] : accounts.server.sources)
     sources.push_back({history, commit});
+  const ArchiveSetting& archive = accounts.archive;
+  const std::vector<std::uint8_t> path(archive.path.begin(), archive.path.end());  // Of any bytes.
   return with_version(
       {{"accounts", list},
        {"ended", accounts.server.ended},
        {"sources", sources},
+       {"archive", {archive.identity, path, archive.history, archive.stopped}},
        {"revision", accounts.revision},
        {"origin", accounts.server.origin},
        {"changed", accounts.changed.time_since_epoch() / std::chrono::nanoseconds(1)}});
@@ -209,6 +212,10 @@ Accounts parse_accounts(std::string_view text) {
     accounts.server.ended = fields.value("ended", std::vector<std::uint64_t>());
     for (const Json& source : fields.value("sources", Json::array())) {
       accounts.server.sources.push_back({source.at(0), source.at(1)});
+    }
+    if (const Json archive = fields.value("archive", Json()); !archive.is_null()) {
+      const std::vector<std::uint8_t> path = archive.at(1);
+      accounts.archive = {archive.at(0), {path.begin(), path.end()}, archive.at(2), archive.at(3)};
     }
     for (const auto& [name, account] : fields.at("accounts").get_ref<const Json::object_t&>()) {
       if (!net::is_account_name(name)) throw Malformed("an account's name is malformed");

@@ -18,10 +18,17 @@ void change(Accounts& accounts, const AccountRevoked& revoked) {
   if (entry) note_ended(accounts.server, entry.mapped().salt);
 }
 
+void change(Accounts& accounts, const ArchiveSetting& archive) { accounts.archive = archive; }
+
 void change(Accounts& accounts, const AccountsReplaced& replaced) {
   accounts.server = replaced.server;
+  accounts.archive = replaced.archive;
   accounts.by_name.clear();
   for (const AccountAdded& added : replaced.accounts) change(accounts, added);
+}
+
+void change(Accounts& accounts, const Format4AccountsReplaced& replaced) {
+  change(accounts, AccountsReplaced{replaced.server, replaced.accounts});
 }
 
 }  // namespace
@@ -34,6 +41,11 @@ void note_ended(ServerIdentity& server, std::string_view salt_or_key) {
   server.ended.push_back(digest_of(salt_or_key));
 }
 
+bool replaces_all(const AccountRecord& record) {
+  return std::holds_alternative<AccountsReplaced>(record.change) ||
+         std::holds_alternative<Format4AccountsReplaced>(record.change);
+}
+
 void apply_record(Accounts& accounts, const AccountRecord& record) {
   std::visit([&](const auto& known) { change(accounts, known); }, record.change);
   accounts.revision = record.revision;
@@ -43,7 +55,7 @@ void apply_record(Accounts& accounts, const AccountRecord& record) {
 }
 
 AccountRecord as_record(const Accounts& accounts) {
-  AccountsReplaced whole{accounts.server};
+  AccountsReplaced whole{.server = accounts.server, .archive = accounts.archive};
   for (const auto& [name, account] : accounts.by_name) whole.accounts.push_back({name, account});
   return {accounts.revision, accounts.epoch, accounts.after, accounts.changed, std::move(whole)};
 }

@@ -9,8 +9,8 @@
 #include "model/redo.hpp"
 #include "model/role.hpp"
 
-// Who may connect, and the log's records that change that. Nothing here lets its holder connect,
-// so it may go to backups and archives as it is.
+// Who may connect and where the archive is, and the log's records that change that. Nothing here
+// lets its holder connect, so it may go to backups and archives as it is.
 namespace strake {
 
 struct Account {
@@ -42,6 +42,16 @@ struct ServerIdentity {
   bool operator==(const ServerIdentity&) const = default;
 };
 
+// Which archive the database has.
+struct ArchiveSetting {
+  std::uint64_t identity = 0;  // Random. The archive's folder holds it, at whatever path.
+  std::string path;            // Absolute. Empty if the database has never had an archive.
+  std::uint64_t history = 0;   // The one that was given it. A later one only knows of it.
+  bool stopped = false;
+
+  bool operator==(const ArchiveSetting&) const = default;
+};
+
 struct Accounts {
   std::map<std::string, Account, std::less<>> by_name;
   // These four are those of the last record.
@@ -50,6 +60,7 @@ struct Accounts {
   CommitNumber after = 0;
   std::chrono::system_clock::time_point changed;
   ServerIdentity server;
+  ArchiveSetting archive;
 
   bool operator==(const Accounts&) const = default;
 };
@@ -67,10 +78,18 @@ struct AccountRevoked {
 struct AccountsReplaced {
   ServerIdentity server;
   std::vector<AccountAdded> accounts;
+  ArchiveSetting archive;
+};
+
+// The same in formats 4 and 5. It is only read.
+struct Format4AccountsReplaced {
+  ServerIdentity server;
+  std::vector<AccountAdded> accounts;
 };
 
 // The order is that of their types on disk.
-using AccountChange = std::variant<AccountsReplaced, AccountAdded, AccountRevoked>;
+using AccountChange = std::variant<Format4AccountsReplaced, AccountAdded, AccountRevoked,
+                                   AccountsReplaced, ArchiveSetting>;
 
 struct AccountRecord {
   std::uint64_t revision = 0;  // Rises with each record.
@@ -83,6 +102,8 @@ struct AccountRecord {
 [[nodiscard]] std::uint64_t digest_of(std::string_view salt_or_key);
 void note_ended(ServerIdentity& server, std::string_view salt_or_key);
 
+// Whether it needs no record before it.
+[[nodiscard]] bool replaces_all(const AccountRecord& record);
 // Throws Malformed for a role that this version does not know.
 void apply_record(Accounts& accounts, const AccountRecord& record);
 // The one record that makes these accounts of any others.

@@ -21,7 +21,7 @@ void AccountReplay::take(const ArchiveRecord& record) {
 void AccountReplay::take_record(const AccountRecord& record) {
   if (!accounts_ || released_) {
     // An upgrade follows all that an earlier release wrote, whatever its revision.
-    if (!std::holds_alternative<AccountsReplaced>(record.change)) return;
+    if (!replaces_all(record)) return;
     released_.reset();
     accounts_.emplace();
   } else if (mark_of(record).contradicts(mark_of(accounts_))) {

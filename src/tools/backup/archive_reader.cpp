@@ -18,7 +18,7 @@ constexpr FileKind released_accounts_kind = {'S', 'T', 'R', 'A', 'K', 'A', 'C', 
 
 bool is_whole_set(const ArchiveRecord& record) {
   const auto* change = std::get_if<AccountRecord>(&record);
-  return change != nullptr ? std::holds_alternative<AccountsReplaced>(change->change)
+  return change != nullptr ? replaces_all(*change)
                            : std::holds_alternative<protocol::Credentials>(record);
 }
 

@@ -9,7 +9,7 @@ namespace strake::storage {
 namespace {
 
 constexpr std::uint64_t magic = 0x4244'454b'4152'5453;  // "STRAKEDB"
-constexpr std::uint32_t format_version = 5;             // Format 2 was never released.
+constexpr std::uint32_t format_version = 6;             // Format 2 was never released.
 
 struct Stamp {
   std::uint64_t magic = 0;
@@ -53,7 +53,7 @@ std::optional<StampedRoot> decode_copy(const Disk& disk, Bytes block) {
   try {
     const auto stamp = Decoder(*payload).get<Stamp>();
     if (stamp.magic != magic) return std::nullopt;
-    if (stamp.version == format_version || stamp.version == 4) {
+    if (stamp.version >= 4 && stamp.version <= format_version) {
       std::vector padded(payload->begin(), payload->end());  // It may end before its last field.
       padded.resize(padded.size() + encoded_size(ScrubPoint{}));
       return Decoder(Bytes(padded)).get<StampedRoot>();
@@ -61,7 +61,7 @@ std::optional<StampedRoot> decode_copy(const Disk& disk, Bytes block) {
     if (stamp.version == 3) return upgrade(decode<Format3Root>(*payload));
     if (stamp.version == 1) return upgrade({decode<Format1Root>(*payload)});
     throw Corrupt(
-        fmt::format("{} has format {}, and this server reads 1, 3, 4 and {}. Use a matching server",
+        fmt::format("{} has format {}, and this server reads 1 and 3 to {}. Use a matching server",
                     disk.path(root_name), stamp.version, format_version));
   } catch (const Malformed&) {
     return std::nullopt;

@@ -51,7 +51,7 @@ struct Root {
 // Writes two copies, one after the other, so that neither a crash nor damage to one loses it.
 void write_root(File& file, const Root& root);
 // Makes both copies durably equal to the root that was read, without risking a good one. This
-// is also the store's whole migration, so it comes before anything of format 5 is written.
+// is also the store's whole migration, so it comes before anything of format 6 is written.
 void repair_root(File& file, const Root& root);
 inline constexpr std::uint64_t root_bytes = 2 * block_size;
 
