@@ -8,7 +8,8 @@
 #   watches/      Watches
 #   revisions/    Making and comparing revisions
 #   commit/       From a commit's request to its acknowledgement
-#   ./            The core itself: requests and status
+#   requests/     What each request does, by subject. requests.hpp is their table
+#   ./            The core itself: messages, turns and status
 strake_library(strake_core strake_coherence strake_net nlohmann_json::nlohmann_json)
 file(GLOB parts CONFIGURE_DEPENDS */*.cpp)
 target_sources(strake_core PRIVATE ${parts})

@@ -1,6 +1,8 @@
 #pragma once
 #include <algorithm>
 
+#include <fmt/format.h>
+
 #include "core/parts.hpp"
 
 namespace strake::core {
@@ -30,8 +32,13 @@ struct Exchange {
     return {Cause::conflict, "the transaction has aborted; run it again"};
   }
 
+  [[nodiscard]] static Failure no_such(FileId file) {
+    return {Cause::not_found, fmt::format("there is no file {}", fmt::underlying(file))};
+  }
+
   void reply(protocol::Reply reply) const { core.sessions.reply(requester, std::move(reply)); }
   [[nodiscard]] bool may_write() const { return session.peer.role != Role::read_only; }
+  [[nodiscard]] bool is_administrator() const { return session.peer.role == Role::administrator; }
 
   void require_new(Key key) const {
     require(!session.transactions.contains(key) && !session.mailbox().view(key), "a key is in use");
@@ -47,6 +54,12 @@ struct Exchange {
     require((*found)->phase == Transaction::Phase::running,
             "a transaction went on after its commit");
     return *found;
+  }
+
+  [[nodiscard]] Transaction* running_or_reply(Key key) const {
+    Transaction* transaction = running(key);
+    if (transaction == nullptr) reply(lost());
+    return transaction;
   }
 };
 

@@ -1,7 +1,6 @@
-#include "core/revision_requests.hpp"
-
 #include <ranges>
 
+#include "core/requests/requests.hpp"
 #include "core/revisions/comparison.hpp"
 
 namespace strake::core {

@@ -1,0 +1,53 @@
+#include <algorithm>
+
+#include "core/requests/requests.hpp"
+
+namespace strake::core {
+
+void answer(const Exchange& exchange, protocol::TakeClaim& take) {
+  const auto& [core, session, requester, now] = exchange;
+  require(take.label.size() <= limits::label, "a label is too long");
+  require_distinct(take.objects, &protocol::PageObjects::page);
+  if (!exchange.may_write()) return exchange.reply(read_only_account());
+  if (!core.committer.is_open(now)) {
+    return exchange.reply(
+        Failure{Cause::unavailable, "the server has only just started; try again"});
+  }
+  // Only an upload's record is ever claimed in that file.
+  const bool of_upload = take.objects.size() == 1 &&
+                         core.space.exists(extent_of(take.objects.front().page)) &&
+                         core.space[extent_of(take.objects.front().page)].file == chunk_file;
+  if (const auto unknown = of_upload ? std::nullopt : core.check_outs.why_unknown()) {
+    return exchange.reply(*unknown);
+  }
+  const auto failure =
+      core.claims.take({session.id, take.key},
+                       {describe(session, take.label), now, std::move(take.objects), of_upload});
+  if (failure) return exchange.reply(*failure);
+  // Writers that are already in the log finish first.
+  const auto& claimed = core.claims.all().at({session.id, take.key}).objects;
+  core.committer.reply_when_forced(requester, protocol::Done{}, [&](const Transaction& writer) {
+    return std::ranges::any_of(claimed, [&](const protocol::PageObjects& part) {
+      const Lock* lock = writer.lock_on(Granule::of(part.page));
+      return lock != nullptr && lock->write.objects.overlap(part.objects);
+    });
+  });
+}
+
+void answer(const Exchange& exchange, protocol::ListCheckOuts /*list*/) {
+  const auto& [core, session, requester, now] = exchange;
+  if (const auto failure = core.check_outs.why_unknown()) return exchange.reply(*failure);
+  std::vector<CheckOutTable::Entry> entries;
+  for (const auto& [slot, entry] : core.check_out_table.all()) entries.push_back(entry);
+  auto copy = [entries = std::move(entries)](Store& /*unused*/, HostServices* /*unused*/) {
+    protocol::CheckOuts list;
+    for (const auto& entry : entries) list.all.push_back(*entry);
+    return list;
+  };
+  core.committer.when_forced(
+      [&sessions = core.sessions, to = requester, copy = std::move(copy)]() mutable {
+        sessions.reply_to_inquiry(to, std::move(copy));
+      });
+}
+
+}  // namespace strake::core

@@ -1,0 +1,65 @@
+#include <algorithm>
+
+#include "core/requests/requests.hpp"
+#include "core/turns.hpp"
+
+namespace strake::core {
+namespace {
+
+void add_step(const Exchange& exchange, Transaction& transaction, Transaction::Step step) {
+  const auto& [core, session, requester, now] = exchange;
+  if (!core.transactions.add_step(transaction, std::move(step))) exchange.reply(too_many_locks());
+}
+
+}  // namespace
+
+void answer(const Exchange& exchange, protocol::Fetch& fetch) {
+  const auto& [core, session, requester, now] = exchange;
+  if (auto state = session.mailbox().view(fetch.key)) {
+    return core.sessions.reply_with(requester,
+                                    coherence::Gathering{std::move(fetch), std::move(*state)});
+  }
+  Transaction* transaction = exchange.running_or_reply(fetch.key);
+  if (transaction == nullptr) return;
+  if (transaction->lock_count() > 0) {
+    const Duration travel = std::min(session.round_trip, core.settings.longest_patience);
+    transaction->delays.add(now - travel, travel, core.settings.longest_patience);
+  }
+  Transaction::Step step{.request = requester.request};
+  step.wanted.reserve(fetch.pages.size());
+  for (protocol::PageRequest& request : fetch.pages) {
+    if (request.objects.empty()) continue;
+    Lock lock = Lock::reading(request.objects);
+    if (exchange.may_write()) {
+      ObjectSet writes = to_lock_for_writing(exchange, *transaction, request, fetch.for_update);
+      // An X lock that could never be used must not overrule a claim's holder.
+      if (!writes.empty() && !core.claims.obstacle(session.id, request.page, writes)) {
+        lock.write.objects = std::move(writes);
+      }
+      // The next in the queue would spend a round trip of its turn on the callback.
+      const ObjectSet& turns = transaction->reserved ? request.objects : lock.write.objects;
+      if (!turns.empty() && !core.contested.among(request.page, turns).empty()) {
+        request.keep = std::min(request.keep, protocol::Keep::tracked);
+      }
+    }
+    step.wanted.push_back({Granule::of(request.page), std::move(lock)});
+  }
+  step.then = std::move(fetch);
+  add_step(exchange, *transaction, std::move(step));
+}
+
+void answer(const Exchange& exchange, const protocol::ListPages& list) {
+  const auto& [core, session, requester, now] = exchange;
+  if (!core.space.exists(list.file)) return exchange.reply(Exchange::no_such(list.file));
+  if (const auto snapshot = session.mailbox().view(list.key)) {
+    return exchange.reply(core.occupancy.list(list.file, snapshot->commit()));
+  }
+  if (Transaction* transaction = exchange.running_or_reply(list.key)) {
+    add_step(exchange, *transaction,
+             {.wanted = {{Granule::of(list.file), Lock::of(Mode::s)}},
+              .request = requester.request,
+              .then = list});
+  }
+}
+
+}  // namespace strake::core
