@@ -1,11 +1,14 @@
 #include "archive/scrub.hpp"
 
+#include "files/uncached.hpp"
+
 namespace strake {
 namespace {
 
 constexpr int rest_per_scrub = 20;
 constexpr Duration archive_lap = std::chrono::days(1);
-constexpr Duration newest_lap = std::chrono::seconds(5);  // Every later commit will need it.
+constexpr Duration newest_lap = std::chrono::seconds(5);    // Every later commit will need it.
+constexpr std::uint64_t newest_bytes_per_second = 8 << 20;  // Commits wait for the same disk.
 
 }  // namespace
 
@@ -38,8 +41,10 @@ ArchiveScrub::Reading ArchiveScrub::read(const Directory& folder, CommitNumber f
   const bool grows = file == newest.file;
   Reading reading{file};
   const Time began = LeaseClock::now();
+  const std::string name = archive_file_name(file);
   try {
-    RecordReader records(folder, archive_file_name(file), archive_kind, /*unsealed=*/true);
+    grows ? drop_cached(folder, name, newest.forced) : drop_cached(folder, name);
+    RecordReader records(folder, name, archive_kind, /*unsealed=*/true);
     while (!stopping_ && (!grows || records.end().offset < newest.forced) &&
            records.next<StoredRecord>()) {
     }
@@ -48,8 +53,9 @@ ArchiveScrub::Reading ArchiveScrub::read(const Directory& folder, CommitNumber f
   }
   const Time now = LeaseClock::now();
   reading.next = now + (now - began) * rest_per_scrub;
+  const Duration paced = std::chrono::seconds(newest.forced / newest_bytes_per_second);
   // After a failure, a sound copy may be put back.
-  reading.again = reading.failure ? now : now + (grows ? newest_lap : archive_lap);
+  reading.again = reading.failure ? now : now + (grows ? std::max(newest_lap, paced) : archive_lap);
   return reading;
 }
 

@@ -7,8 +7,8 @@
 
 namespace strake {
 
-// Reads the files that a restore needs, to find rot while a backup can still make up for it.
-// It reads one at a time, on another thread, so that no commit waits.
+// Reads from the disk the files that a restore needs, to find rot while a backup can still make up
+// for it. It reads one at a time, on another thread, so that no commit waits.
 class ArchiveScrub {
  public:
   ArchiveScrub() = default;

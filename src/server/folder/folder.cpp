@@ -8,6 +8,7 @@
 #include "accounts/account_request.hpp"
 #include "archive/link.hpp"
 #include "archive/state.hpp"
+#include "files/uncached.hpp"
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "folder/inherited_accounts.hpp"
@@ -201,7 +202,10 @@ net::Url Folder::url(const std::string& account, const std::string& salt,
   return {account, secret_of(keys_, account, salt), address, net::public_key_of(keys_.tls)};
 }
 
-void Folder::check_keys() const { std::ignore = read_keys(keys_file); }
+void Folder::check_keys() const {
+  drop_cached(directory_, keys_file);
+  std::ignore = read_keys(keys_file);
+}
 
 void Folder::check_files() const {
   std::ignore = keys_of(accounts());

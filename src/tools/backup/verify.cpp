@@ -6,6 +6,7 @@
 #include "archive/succession.hpp"
 #include "backup/dating.hpp"
 #include "backup/new_folder.hpp"
+#include "files/uncached.hpp"
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
 #include "folder/member_file.hpp"
@@ -39,8 +40,9 @@ std::string verify_backup(const fs::path& path, const OnProgress& progress) {
 
 std::string verify_archive(const fs::path& path, std::uint64_t history,
                            const OnProgress& progress) {
-  const auto archive = ArchiveReader::open(path, history);
   const fs::path folder = path / history_folder_name(history);
+  if (fs::is_directory(folder)) drop_cached(Directory(folder));
+  const auto archive = ArchiveReader::open(path, history);
   if (!archive && !exists(folder / archive_end_name)) {
     throw Corrupt(fmt::format(
         "{} has no files. Use a whole copy, or remove that folder if it has been pruned",
@@ -98,6 +100,7 @@ std::string verify(const fs::path& path, const OnProgress& progress) {
   std::string found;
   if (fs::is_directory(path)) {
     const Directory folder(path);
+    drop_cached(folder);  // The store sees to its own files.
     if (holds_backup(folder)) found += verify_backup(path, progress);
     const auto has = [&](const char* part) { return folder.contains(part); };
     if (std::ranges::any_of(std::array{"state", "pages", "keys.json"}, has)) {
