@@ -77,3 +77,28 @@ def test_file_that_was_being_begun():
     require(within(HANG_TIME, lambda: "is stuck" in server.health()), "the archive to be stuck")
     succeed(server.cli("backup", "second"))
     expect_the_present(server, "second", server.launcher)
+
+
+def test_blank_file_that_was_passed_is_no_gap():
+    server = Server("--archive", Path("archive").resolve())
+    succeed(server.cli("put", "name", input="value"))
+    for number in range(3):  # The files' names run ahead of the commits.
+        succeed(server.cli("backup", f"backup-{number}"))
+    server.stop()
+    [end] = Path("archive").glob("*/*.end")
+    earlier_end, earlier_files = end.read_bytes(), set(end.parent.glob("*.log"))
+    server.start()
+    succeed(server.cli("backup", "first"))
+    require(within(HANG_TIME, lambda: set(end.parent.glob("*.log")) > earlier_files), "a new file")
+    server.stop()
+    end.write_bytes(earlier_end)
+    passed = max(end.parent.glob("*.log")).resolve()
+    server.launcher = Fault("bad-read", passed).begin().launcher
+    server.start()
+    require(within(HANG_TIME, lambda: "is stuck" in server.health()), "the archive to be stuck")
+    succeed(server.cli("backup", "second"))
+    require(within(HANG_TIME, lambda: server.health() == "ok"), "a sound archive")
+    server.stop()
+    passed.write_bytes(b"")  # As a power cut leaves a file that was never forced.
+    done = cli("verify", "archive")
+    assert done.returncode == 0, done.stderr

@@ -7,7 +7,7 @@ namespace strake {
 
 void drop_cached(const Directory& folder, const std::string& name, std::uint64_t bytes) {
   const Descriptor file = folder.try_open(name, O_RDONLY | O_NONBLOCK);
-  struct stat status {};
+  struct stat status{};
   if (bytes == 0 || !file || fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode)) return;
   // Zero means all, with a last piece of the cache that reaches past the file's end.
   const off_t length = std::cmp_less(bytes, status.st_size) ? static_cast<off_t>(bytes) : 0;

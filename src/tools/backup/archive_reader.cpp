@@ -374,6 +374,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     if (const CommitNumber start = start_of(files[i], own); start > reached.number) {
       reader.reset();
       if (rest_is_elsewhere() || is_unborn(files[i], own)) continue;
+      if (!own && was_passed_blank(files.subspan(i), reached.number)) continue;
       report_gap(files.first(i + 1), reached.number, start);
     }
     require_checked_join(own, reached, path_of(files[i]));
@@ -432,6 +433,21 @@ bool ArchiveReader::is_unborn(CommitNumber file, const std::optional<ArchiveHead
     return ArchiveFileReader(folder_, history_, file).records().format() != first_record_format;
   } catch (const Damage&) {
     return true;
+  }
+}
+
+// Whether the first file never got its header, and a writer went on after `reached` without it. Its
+// name is no evidence of commits, since each backup moves the names on.
+bool ArchiveReader::was_passed_blank(std::span<const CommitNumber> files,
+                                     CommitNumber reached) const {
+  if (!one_stands_alone(files.subspan(1), reached)) return false;
+  const auto next = header(files[1]);
+  if (next && next->previous && next->previous->was_read()) return false;
+  try {
+    return ArchiveFileReader(folder_, history_, files[0]).records().format() != first_record_format;
+  } catch (const Damage& damage) {
+    return ends_unwritten(PrivateFile(folder_, archive_file_name(files[0]), O_RDONLY),
+                          damage.frame().offset);
   }
 }
 

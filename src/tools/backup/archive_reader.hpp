@@ -74,6 +74,8 @@ class ArchiveReader {
                              const std::optional<ArchiveFileReader>& reader,
                              const Damage& damage) const;
   [[nodiscard]] bool is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own) const;
+  [[nodiscard]] bool was_passed_blank(std::span<const CommitNumber> files,
+                                      CommitNumber reached) const;
   [[nodiscard]] bool one_stands_alone(std::span<const CommitNumber> files,
                                       CommitNumber reached) const;
   [[noreturn]] void report_gap(std::span<const CommitNumber> files, CommitNumber after,
