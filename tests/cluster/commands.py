@@ -46,11 +46,12 @@ def test_mistakes_are_refused_and_change_nothing():
         (["join", "new", "--address", first.address], 9),
         (["replace", first.name, "new", *free], 2),
         (["replace", "server-9", "new", *free], 3),
-        (["switchover", "--to", "server-9"], 3),
     ]:
-        assert cluster.cli("cluster", *command).returncode == code, command
+        invited = "--invitation", first.invite(), "--timeout", HANG_TIME / 2
+        assert cli("cluster", *command, *invited).returncode == code, command
+    assert cluster.cli("cluster", "switchover", "--to", "server-9").returncode == 3
     # During a takeover it is no mistake.
-    assert within(HANG_TIME, lambda: cluster.cli("cluster", "vouch").returncode == 2)
+    assert within(HANG_TIME, lambda: cluster.try_vouch().returncode == 2)
     assert not Path("new").exists()
     cluster.await_status(lambda status: not status["problems"])
 

@@ -28,7 +28,7 @@ def test_a_joiner_whose_disk_was_too_small_is_taken_away():
     make_objects(cluster.connect(), 20, os.urandom(MIB))
     cluster.put("part", "confirmed")
     joiner.folder = small_disk("16m") / "db"
-    joiner.enter("join", url=cluster.url)
+    joiner.enter("join", by=cluster)
     joiner.start()
     require(not within(3, lambda: joiner.name in cluster.status()["in_sync"]), "its copy to fail")
     joiner.kill()
@@ -36,7 +36,7 @@ def test_a_joiner_whose_disk_was_too_small_is_taken_away():
     first.start()
 
     def serves_once_vouched_for():
-        cluster.cli("cluster", "vouch", timeout=4)
+        cluster.try_vouch(timeout=4)
         return not cluster.refuses_to_serve()
 
     assert within(HANG_TIME, serves_once_vouched_for), cluster.status()["problems"]
@@ -50,8 +50,9 @@ def replace_as_service_stops(cluster, emptied, timeout):
     os.kill(restarted.await_etcd(), signal.SIGSTOP)  # The two serve on, but can admit nobody.
 
     words = ["cluster", "replace", emptied.name, emptied.folder, "--address", emptied.address]
+    words += ["--invitation", cluster.invite(), "--timeout", timeout]
     done = []
-    replacing = background(lambda: done.append(cluster.cli(*words, timeout=timeout)))
+    replacing = background(lambda: done.append(cli(*words)))
     replacing.join(2)
     require(not done, "the command to wait for its admission")
     restarted.kill()
@@ -67,7 +68,7 @@ def test_replace_at_a_new_address_does_not_wait_for_an_operator():
     refusal = replace_as_service_stops(cluster, moved, timeout=10 * HANG_TIME)
     assert "cluster vouch" in refusal.stderr
     cluster.vouch()
-    moved.enter("replace", moved.name, url=cluster.url)
+    moved.enter("replace", moved.name, by=cluster)
     moved.start()
     cluster.await_whole()
 
@@ -91,7 +92,7 @@ def join_beside_a_lost_page(*revisions):
     stop_with_pages_stored(server)
     replace_stored(server, b"the keel", b"THE KEEL")
     cluster.begin()
-    joiner.enter("join", url=cluster.url)
+    joiner.enter("join", by=cluster)
     joiner.start()
     return cluster, first, joiner
 
@@ -116,9 +117,9 @@ def test_a_joiner_that_is_replaced_before_its_copy_leaves_no_doubt():
     cluster = Cluster()
     first, joiner = cluster.begin(), cluster.machines[1]
     make_objects(cluster.connect(), 20, os.urandom(MIB))
-    joiner.enter("join", url=cluster.url)
+    joiner.enter("join", by=cluster)
     joiner.folder = small_disk("16m") / "db"
-    joiner.enter("replace", joiner.name, url=cluster.url)
+    joiner.enter("replace", joiner.name, by=cluster)
     joiner.start()
     assert within(HANG_TIME, lambda: "taking a copy" in joiner.log())
     first.stop()
@@ -136,7 +137,7 @@ def test_the_third_joins_after_the_seconds_etcd_has_died():
     cluster = Cluster()
     first, second, third = cluster.machines
     cluster.begin()
-    second.enter("join", url=cluster.url)
+    second.enter("join", by=cluster)
     second.start()
     cluster.await_status(lambda status: second.name in status["in_sync"])
     cluster.put("part", "saved")
@@ -148,7 +149,7 @@ def test_the_third_joins_after_the_seconds_etcd_has_died():
         return len(cluster.status().get("etcd_voters", [])) == 2
 
     assert within(HANG_TIME, mends_etcd)
-    third.enter("join", url=cluster.url)
+    third.enter("join", by=cluster)
     third.start()
     cluster.await_whole()
     assert cluster.get("part") == "saved"
@@ -161,10 +162,10 @@ def test_a_joiner_that_died_before_it_had_a_vote_keeps_no_other_out():
     Path("etcd").write_text('#!/bin/sh\n[ "$1" = --version ] || exec /bin/sleep 1000\n')
     Path("etcd").chmod(0o755)
     lost.launcher = ["env", f"PATH={Path.cwd()}"]
-    lost.enter("join", url=cluster.url)
+    lost.enter("join", by=cluster)
     lost.start()
     assert within(HANG_TIME, lambda: "isLearner" in str(first.ask_etcd("cluster/member/list", {})))
     lost.kill()
-    third.enter("join", url=cluster.url)
+    third.enter("join", by=cluster)
     third.start()
     cluster.await_status(lambda status: third.name in status["in_sync"])

@@ -34,7 +34,7 @@ def test_a_member_whose_page_file_was_removed_sends_no_copy():
     make_objects(server.connect())
     stop_with_pages_stored(server)
     cluster.begin()
-    joiner.enter("join", url=cluster.url)
+    joiner.enter("join", by=cluster)
     (first.folder / "pages/images").unlink()
     joiner.start()
     assert within(HANG_TIME, lambda: "pages/images" in first.log())

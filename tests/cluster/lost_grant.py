@@ -20,6 +20,6 @@ def test_its_grant_was_lost():
             grant.unlink()  # As a reboot does, or the end of a container.
     last.start()
     if cluster.refuses_to_serve():
-        vouched = cluster.cli("cluster", "vouch")
+        vouched = cluster.try_vouch()
         assert vouched.returncode == 0, vouched.stderr
     assert cluster.get("part") == "saved"

@@ -10,7 +10,7 @@ from harness import Fault, require
 def test_with_vouch_if_need_be():
     cluster = Cluster(wired=True)
     first, joiner = cluster.begin(), cluster.machines[1]
-    joiner.enter("join", url=cluster.url)
+    joiner.enter("join", by=cluster)
     first.drop(f"ip saddr {joiner.host} tcp dport {PORT + 2}")  # Until it has a backlog.
     slow_log = Fault("pause", "/log")  # Stands in for a long catching up.
     joiner.launcher += slow_log.launcher
@@ -25,7 +25,7 @@ def test_with_vouch_if_need_be():
     slow_log.end()
     time.sleep(4)
     require(cluster.status()["in_sync"] == [first.name], "the first to be alone in sync")
-    said = cluster.cli("cluster", "vouch", timeout=10).stderr.strip()
+    said = cluster.try_vouch(timeout=10).stderr.strip()
     words = "cluster", "replace", joiner.name, joiner.folder, "--address", joiner.address
-    done = joiner.cli(*words, "--url", cluster.url, "--timeout", 15)
+    done = joiner.cli(*words, "--invitation", first.invite(), "--timeout", 15)
     assert done.returncode == 0, f"vouch: {said}; replace: {done.stderr.strip()}"

@@ -31,10 +31,16 @@ class Machine:
     def cli(self, *arguments, **options):
         return cli(*arguments, launcher=self.launcher, **options)
 
-    def enter(self, *command, url=None):
-        """Runs `strake cluster` init, join or replace, and takes the name that it gives."""
-        by_url = ["--url", url, "--timeout", HANG_TIME] if url else []
-        done = self.cli("cluster", *command, self.folder, "--address", self.address, *by_url)
+    def invite(self):
+        return succeed(cli("cluster", "invite", self.folder))
+
+    def enter(self, *command, by=None):
+        """Runs `strake cluster` init, join or replace, and takes the name that it gives.
+
+        The last two are invited `by` a machine, or by any member of a cluster.
+        """
+        invited = ["--invitation", by.invite(), "--timeout", HANG_TIME] if by else []
+        done = self.cli("cluster", *command, self.folder, "--address", self.address, *invited)
         assert done.returncode == 0, done.stderr
         self.name = done.stderr.split()[2].rstrip(".")
 
@@ -186,7 +192,7 @@ class Cluster:
 
     def grow(self, first):
         for machine in self.others(first):
-            machine.enter("join", url=self.url)
+            machine.enter("join", by=first)
             machine.start()
         self.await_whole()
         self.url = succeed(cli("url", first.folder))
@@ -241,9 +247,18 @@ class Cluster:
         """The primary, and then the others."""
         return (primary := self.primary()), *self.others(primary)
 
+    def running_member(self):
+        return next(one for one in self.machines if one.process and one.process.poll() is None)
+
+    def invite(self):
+        return self.running_member().invite()
+
+    def try_vouch(self, timeout=HANG_TIME / 2):
+        return cli("cluster", "vouch", self.running_member().folder, "--timeout", timeout)
+
     def vouch(self):
         self.await_problem("vouch")
-        succeed(self.cli("cluster", "vouch"))
+        succeed(self.try_vouch())
 
     def switch_over(self, *flags):
         done = self.cli("cluster", "switchover", *flags)

@@ -22,7 +22,7 @@ def test_an_old_folder_and_a_member_that_was_off_wait_for_the_third():
     c.start()
     assert cluster.refuses_to_serve()
     cluster.await_problem("In doubt")
-    refusal = cluster.cli("cluster", "vouch")
+    refusal = cluster.try_vouch()
     assert refusal.returncode != 0
     assert "copy" in refusal.stderr
     b.start()
@@ -234,9 +234,9 @@ def test_two_go_on_after_a_power_cut_once_they_are_vouched_for():
         machine.start()
     cluster.await_problem("vouch")
     assert cluster.refuses_to_serve()
-    succeed(cluster.cli("cluster", "vouch"))
+    succeed(cluster.try_vouch())
     assert succeed(cluster.cli("outcome", saved)).startswith("committed")
-    lost.enter("replace", lost.name, url=cluster.url)
+    lost.enter("replace", lost.name, by=cluster)
     lost.start()
     assert cluster.await_whole()["etcd_voters"] == sorted(one.name for one in cluster.machines)
     assert lost.name == "server-4"
@@ -251,7 +251,7 @@ def test_three_go_on_after_a_power_cut_that_emptied_one():
     lost.empty()
     for machine in survivors:
         machine.start()
-    lost.enter("replace", lost.name, url=cluster.url)
+    lost.enter("replace", lost.name, by=cluster)
     lost.start()
     assert cluster.get("part") == "saved"
     cluster.await_whole()

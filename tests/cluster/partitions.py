@@ -98,15 +98,17 @@ def test_a_member_that_missed_a_revocation_gives_that_administrator_nothing():
     lagging.start()
     cluster.await_problem("they may be serving")
 
-    def expect_refusal(reason):
+    def expect_refusal():
         for command in (["replace", gone.name, "stolen", "--address", gone.address], ["vouch"]):
             done = cli("cluster", *command, "--url", url)
             assert not Path("stolen").exists()
-            assert re.search(reason, done.stderr), done.stderr
+            assert re.search("URL cannot make a member|no account can vouch", done.stderr), (
+                done.stderr
+            )
 
-    expect_refusal("cannot tell whether that account has been revoked")
+    expect_refusal()
     other.start()  # Which may not know that the revocation in its log was durable.
     cluster.await_problem("vouch")
-    expect_refusal("has been revoked|this cluster's administrators")
+    expect_refusal()
     succeed(cli("cluster", "vouch", other.folder))
     assert cli("get", "part", "--url", url).returncode == 5

@@ -25,7 +25,7 @@ def test_with_a_clean_stop():
             write(db, filler, os.urandom(2 * MIB))
     places = {file: file.read_bytes().rindex(KEEL) for file in files}
 
-    receiver.enter("replace", receiver.name, url=cluster.url)
+    receiver.enter("replace", receiver.name, by=cluster)
     slow = Fault("slow-read", "pages/images").begin()  # Stands in for a large database.
     receiver.launcher = slow.launcher
     receiver.start()

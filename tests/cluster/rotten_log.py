@@ -164,7 +164,7 @@ def test_of_the_journal_is_rewritten_or_reported_at_a_join():
     cluster.put("part", "steel")
     for journal in first.folder.glob("state/journal*"):
         flip(journal, 20)
-    joiner.enter("join", url=cluster.url)
+    joiner.enter("join", by=cluster)
     joiner.start()
     with in_time(25):
         cluster.await_status(

@@ -15,7 +15,7 @@ def expect_no_service_elsewhere(cluster, first):
     first.start()
     elsewhere.rename(grant)
     cluster.url = succeed(cli("url", first.folder))
-    assert "never been served" in cluster.cli("cluster", "vouch").stderr
+    assert "never been served" in cluster.try_vouch().stderr
     assert cluster.refuses_to_serve()
     first.stop()
 
@@ -95,7 +95,7 @@ def test_the_archive_speaks_against_an_old_disk_and_one_that_lagged():
     rolled_back.start()
     lagging.start()
     assert "vouch" not in str(cluster.await_problem("strake restore")["problems"])
-    assert "the archive has changes" in cluster.cli("cluster", "vouch").stderr
+    assert "the archive has changes" in cluster.try_vouch().stderr
     lost.start()
     assert cluster.get("part") == "confirmed"
 

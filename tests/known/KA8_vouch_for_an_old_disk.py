@@ -22,5 +22,5 @@ def test_beside_a_member_that_lagged():
     rolled_back.start()
     lagging.start()
     if within(10, lambda: "vouch" in str(cluster.status()["problems"])):
-        within(10, lambda: cluster.cli("cluster", "vouch").returncode == 0)
+        within(10, lambda: cluster.try_vouch().returncode == 0)
     assert cluster.cli("get", "part", timeout=10).stdout != "old", "it serves without the commit"

@@ -15,7 +15,7 @@ namespace strake::cluster {
 // Members whose versions differ refuse each other. It is apart from the clients' protocol, so that
 // a release which changes only that can be rolled out. It covers the log's groups and a copy's
 // files.
-inline constexpr std::uint32_t protocol_version = 2;
+inline constexpr std::uint32_t protocol_version = 3;
 
 // No encoded message is larger.
 inline constexpr std::size_t most_message_bytes = 64 * limits::mib;

@@ -11,7 +11,7 @@ namespace {
 using Heard = std::vector<const Report*>;
 
 constexpr std::string_view vouch_advice =
-    "`strake cluster vouch`, if no running member's disk was put back to an earlier state";
+    "`strake cluster vouch DIR`, if no running member's disk was put back to an earlier state";
 
 // A deposed primary may have more commits than its successor, and lack those that were confirmed.
 std::string force_advice(const Heard& heard) {

@@ -148,16 +148,10 @@ std::vector<std::string> Folder::completing_files() {
 }
 
 std::vector<std::string> Folder::own_files() {
-  std::vector<std::string> names{accounts_file,
-                                 newest_accounts_file,
-                                 upgraded_file,
-                                 behind_file,
-                                 superseded_file,
-                                 archive_link_file,
-                                 ArchiveState::file_name,
-                                 MemberFile::name,
-                                 ArchiveBefore::file_name,
-                                 key_holders_file};
+  std::vector<std::string> names{
+      accounts_file,           newest_accounts_file, upgraded_file,           behind_file,
+      superseded_file,         archive_link_file,    ArchiveState::file_name, MemberFile::name,
+      ArchiveBefore::file_name};
   std::ranges::copy(completing_files(), std::back_inserter(names));
   return names;
 }

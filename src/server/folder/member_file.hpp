@@ -8,9 +8,6 @@
 
 namespace strake {
 
-// It outlasts a cluster, as the keys do.
-inline constexpr const char* key_holders_file = "key-holders";
-
 // A member of a cluster listens on a run of ports, in this order. It is known by the first.
 enum class Port : std::uint8_t { clients, members, etcd_clients, etcd_peers };
 inline constexpr unsigned ports_of_a_member = 4;

@@ -62,12 +62,10 @@ void switch_over(const server::Contact& contact, const std::string& successor) {
 }
 
 void vouch(const server::Contact& contact) {
-  std::vector<server::Overview> overviews = contact.census();
+  const std::vector<server::Overview> overviews = contact.census();
   const cluster::Status before = overviews.front().status;
   if (const auto primary = serving_primary(before); primary && !server::has_lost_etcd(before)) {
-    std::erase_if(overviews, std::not_fn(&server::Overview::withholds_keys));
-    if (overviews.empty())
-      throw Misuse(primary->name + " is serving, so nobody need be vouched for");
+    throw Misuse(primary->name + " is serving, so nobody need be vouched for");
   }
   cluster::Names vouched;
   for (const server::Overview& overview : overviews) {

@@ -12,8 +12,9 @@ constexpr std::string_view hidden_pluses("\0++", 3);
 void keep_values(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     if (option->get_expected_min() == 0) continue;  // A flag.
-    // An empty URL gets its own advice, and may come from the environment.
-    const bool may_be_empty = option->check_name("NAME") || option->check_name("--url");
+    // An empty URL or invitation gets its own advice, and may come from the environment.
+    const bool may_be_empty = option->check_name("NAME") || option->check_name("--url") ||
+                              option->check_name("--invitation");
     const auto restore = [may_be_empty](std::string& value) -> std::string {
       if (value == hidden_pluses) value = "++";
       return value.empty() && !may_be_empty ? "its value is empty" : "";

@@ -194,10 +194,10 @@ class Starter {
   void make_member(const Server& server) {
     server.daemon.await_end(0s);
     const Folder other(member_within(top_));
-    const auto invitation = server::Invitation::from(other, MemberFile::read(other.directory()));
+    const auto bootstrap = server::Bootstrap::from(other, MemberFile::read(other.directory()));
     const cluster::Address self = member_at(server.number, server.address(port_));
-    if (std::ranges::count(invitation.sender.membership.members, self) > 0) {
-      return furnish(server.folder, invitation, self, /*emptied=*/true);
+    if (std::ranges::count(bootstrap.sender.membership.members, self) > 0) {
+      return furnish(server.folder, bootstrap, self, /*emptied=*/true);
     }
     join_cluster(contact(start_patience), server.folder, server.address(port_), {});
   }

@@ -10,6 +10,7 @@
 #include "cli/config_file.hpp"
 #include "cli/exit_codes.hpp"
 #include "cli/folder_commands.hpp"
+#include "cli/invitations.hpp"
 #include "cli/literal_arguments.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/member_commands.hpp"
@@ -37,6 +38,7 @@ struct Arguments {
   std::string role{name_of(Role::read_write)};
 
   std::string member;
+  std::optional<std::string> invitation;
   std::optional<std::uint16_t> port;
   std::size_t local_memory = usual_local_memory;
 
@@ -69,6 +71,12 @@ CLI::App& folder_command(CLI::App& parent, const char* name, const char* help, A
   return command;
 }
 
+void add_timeout_option(CLI::App& command, Arguments& args) {
+  command.add_option("--timeout", args.target.timeout_seconds, "How long to wait for the server")
+      ->option_text(fmt::format("SECONDS={}", args.target.timeout_seconds))
+      ->check(CLI::Range(0.001, 86'400.0));
+}
+
 CLI::App& client_command(CLI::App& parent, const char* name, const char* help, Arguments& args) {
   CLI::App& command = *parent.add_subcommand(name, help);
   // CLI11 also gives the variable to the commands that were not chosen.
@@ -79,9 +87,7 @@ CLI::App& client_command(CLI::App& parent, const char* name, const char* help, A
       .add_option_function<std::string>("--url", set_url,
                                         "The server and account, from `strake url`")
       ->envname("STRAKE_URL");
-  command.add_option("--timeout", args.target.timeout_seconds, "How long to wait for the server")
-      ->option_text(fmt::format("SECONDS={}", args.target.timeout_seconds))
-      ->check(CLI::Range(0.001, 86'400.0));
+  add_timeout_option(command, args);
   return command;
 }
 
@@ -208,21 +214,34 @@ CLI::App& contact_command(CLI::App& cluster, const char* name, const char* help,
   return command;
 }
 
-server::Contact contact_by_url(const Target& target) {
-  return {net::Url::parse(target.required_url()), target.timeout()};
-}
-
 server::Contact contact_of(const Arguments& args) {
-  if (args.folder.empty()) return contact_by_url(args.target);
+  if (args.folder.empty())
+    return {net::Url::parse(args.target.required_url()), args.target.timeout()};
   return {Folder(member_within(args.folder)), args.target.timeout()};
 }
 
 void advise(const std::string& advice) { fmt::print(stderr, "{}\n", printable(advice)); }
 
+CLI::App& invited_command(CLI::App& cluster, const char* name, const char* help, Arguments& args) {
+  CLI::App& command = *cluster.add_subcommand(name, help);
+  command
+      .add_option("--invitation", args.invitation,
+                  "From `strake cluster invite`, or - to read it from standard input")
+      ->envname("STRAKE_INVITATION");
+  const auto refuse = [](const std::string& /*url*/) {
+    server::ask_for_invitation("an account's URL cannot make a member");
+  };
+  command.add_option_function<std::string>("--url", refuse)->group("");
+  add_timeout_option(command, args);
+  return command;
+}
+
 void add_member_commands(CLI::App& cluster, Arguments& args) {
   auto& founding = *cluster.add_subcommand("init", "Make a database a cluster's first member");
-  auto& joining = client_command(cluster, "join", "Add this machine as a member", args);
-  auto& replacing = client_command(cluster, "replace", "Take a lost member's place", args);
+  folder_command(cluster, "invite", "Print what lets a machine join, for the next hour", args)
+      .callback([&] { print_invitation(member_within(args.folder)); });
+  auto& joining = invited_command(cluster, "join", "Add this machine as a member", args);
+  auto& replacing = invited_command(cluster, "replace", "Take a lost member's place", args);
   replacing.add_option("NAME", args.member, "The member that is lost")->required();
   for (CLI::App* command : {&founding, &joining, &replacing}) {
     command->add_option("DIR", args.folder, "This member's folder")->required();
@@ -233,9 +252,9 @@ void add_member_commands(CLI::App& cluster, Arguments& args) {
         ->required();
     command->callback([&, is_first = command == &founding] {
       const auto address = net::Address::parse(args.address.value_or(""));
-      advise(is_first
-                 ? init_cluster(args.folder, address)
-                 : join_cluster(contact_by_url(args.target), args.folder, address, args.member));
+      advise(is_first ? init_cluster(args.folder, address)
+                      : join_cluster({read_invitation(args.invitation), args.target.timeout()},
+                                     args.folder, address, args.member));
     });
   }
 
@@ -277,9 +296,16 @@ void add_cluster_commands(CLI::App& app, Arguments& args) {
       ->option_text("NAME");
   moving.callback([&] { switch_over(contact_of(args), args.member); });
 
-  contact_command(cluster, "vouch",
-                  "Say that no running member's disk was put back, so that they go on", args)
-      .callback([&] { vouch(contact_of(args)); });
+  auto& vouching = *cluster.add_subcommand(
+      "vouch", "Say that no running member's disk was put back, so that they go on");
+  vouching.add_option("DIR", args.folder, "A member's folder");
+  vouching.add_option("--url", args.target.url)->group("");
+  add_timeout_option(vouching, args);
+  vouching.callback([&] {
+    if (args.folder.empty())
+      throw Misuse("no account can vouch; run `strake cluster vouch DIR` on a member's folder");
+    vouch(contact_of(args));
+  });
 
   add_member_commands(cluster, args);
 }

@@ -129,8 +129,8 @@ bool awaits_operator(const cluster::Status& status) {
 
 // Has the primary add `self`, and waits until that is on its disk. But there may be no primary
 // until the replaced member is back. Then `self` becomes the member that is listed at its address.
-server::Invitation await_admission(const Contact& contact, cluster::Address& self,
-                                   const std::string& replaced) {
+server::Bootstrap await_admission(const Contact& contact, cluster::Address& self,
+                                  const std::string& replaced) {
   bool asked = false;
   Time stuck_since = never;
   const auto attempt = [&] {
@@ -154,10 +154,10 @@ server::Invitation await_admission(const Contact& contact, cluster::Address& sel
       asked = true;
       std::ignore = contact.ask(*giver, server::AddMember{self, replaced});
     }
-    auto invitation = contact.ask(*giver, server::AskInvitation{}).invitation.value();
-    if (std::ranges::count(invitation.sender.membership.members, admitted) == 0) report_no_effect();
+    auto bootstrap = contact.ask(*giver, server::AskBootstrap{}).bootstrap.value();
+    if (std::ranges::count(bootstrap.sender.membership.members, admitted) == 0) report_no_effect();
     self = admitted;
-    return invitation;
+    return bootstrap;
   };
   return retry_for(contact.timeout(), attempt,
                    [&] { return LeaseClock::now() - time_to_be_heard > stuck_since; });
@@ -351,11 +351,11 @@ void require_free_ports(const net::Address& first, const char* flag) {
   }
 }
 
-void furnish(const fs::path& folder, const server::Invitation& invitation,
+void furnish(const fs::path& folder, const server::Bootstrap& bootstrap,
              const cluster::Address& self, bool emptied) {
-  const cluster::Membership& senders = invitation.sender.membership;
-  const MemberFile file{.cluster_id = invitation.sender.cluster_id,
-                        .generation = invitation.sender.generation,
+  const cluster::Membership& senders = bootstrap.sender.membership;
+  const MemberFile file{.cluster_id = bootstrap.sender.cluster_id,
+                        .generation = bootstrap.sender.generation,
                         .self = self,
                         .membership = {.history = senders.history,
                                        .name = self.name,
@@ -365,9 +365,9 @@ void furnish(const fs::path& folder, const server::Invitation& invitation,
   make_folder(folder);
   const Directory directory(folder);
   file.write(directory);
-  invitation.descent.write(directory);
-  if (invitation.archive_before.place != 0) invitation.archive_before.write(directory);
-  Folder::complete(directory, invitation.keys);
+  bootstrap.descent.write(directory);
+  if (bootstrap.archive_before.place != 0) bootstrap.archive_before.write(directory);
+  Folder::complete(directory, bootstrap.keys);
 }
 
 std::string init_cluster(const fs::path& folder, const net::Address& address) {
@@ -384,8 +384,9 @@ std::string init_cluster(const fs::path& folder, const net::Address& address) {
   const Folder database(folder);
   make_first_member(database, self, migrate_current(database));
   return fmt::format(
-      "This is {}. Start it with `strake serve {}`, and then run `strake cluster join` on two more "
-      "machines.",
+      "This is {0}. Start it with `strake serve {1}`, and then run `strake cluster join` on two "
+      "more "
+      "machines, with what `strake cluster invite {1}` prints.",
       self.name, folder.string());
 }
 
@@ -403,10 +404,10 @@ std::string join_cluster(const Contact& contact, const fs::path& folder,
 
   // A machine that returns after it was replaced then takes no part.
   cluster::Address self = member_at(highest_number(members_in(status)) + 1, address);
-  const server::Invitation invitation = await_admission(contact, self, replaced);
+  const server::Bootstrap bootstrap = await_admission(contact, self, replaced);
   // A joiner that the first member has never counted had nothing to lose.
-  const bool counted = invitation.sender.membership.stage != cluster::Stage::alone;
-  furnish(folder, invitation, self, /*emptied=*/!replaced.empty() && counted);
+  const bool counted = bootstrap.sender.membership.stage != cluster::Stage::alone;
+  furnish(folder, bootstrap, self, /*emptied=*/!replaced.empty() && counted);
   return fmt::format("This is {}. Start it with `strake serve {}`, and it will copy the database.",
                      self.name, folder.string());
 }

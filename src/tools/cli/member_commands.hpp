@@ -16,7 +16,7 @@ std::string force_cluster(const std::filesystem::path& folder, bool anyway);
 std::string dissolve_cluster(const std::filesystem::path& folder);
 
 // Makes a folder with no store for `self`. It is `emptied` if that member once had one.
-void furnish(const std::filesystem::path& folder, const server::Invitation& invitation,
+void furnish(const std::filesystem::path& folder, const server::Bootstrap& bootstrap,
              const cluster::Address& self, bool emptied);
 // Throws CannotListen unless a member could listen there.
 void require_free_ports(const net::Address& first, const char* flag);

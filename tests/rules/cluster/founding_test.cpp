@@ -42,7 +42,7 @@ TEST_F(F15, AnOldDiskAndAMemberThatWasOffDoNotServe) {
   restart_on(a, std::move(old));
   c.start();
   EXPECT_TRUE(stays_down());
-  EXPECT_THAT(a.status().waiting_for, HasSubstr("b to return, or `strake cluster vouch`"));
+  EXPECT_THAT(a.status().waiting_for, HasSubstr("b to return, or `strake cluster vouch DIR`"));
   expect_recovery();
   EXPECT_EQ(truth(p), "1");
 }

@@ -181,7 +181,7 @@ TEST_F(HungDisk, InRecoveryLeavesTheOtherTwoToBeVouchedFor) {
   for (Node& node : members()) node.start();
   pass(5s);
   EXPECT_FALSE(anyone_serves());
-  EXPECT_THAT(b.status().waiting_for, HasSubstr("a to recover, or `strake cluster vouch`"));
+  EXPECT_THAT(b.status().waiting_for, HasSubstr("a to recover, or `strake cluster vouch DIR`"));
   for (Node& node : members()) {
     EXPECT_EQ(node.vouch(), std::nullopt);
     pass(100ms);

@@ -6,9 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "folder/inherited_accounts.hpp"
-#include "folder/member_file.hpp"
 #include "net/threads.hpp"
-#include "runtime/accounts/key_holders.hpp"
 #include "runtime/archive/archive_hooks.hpp"
 
 namespace strake::server {
@@ -18,15 +16,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration check_interval = 200ms;
 constexpr Duration poll_interval = 10ms;
-
-// Dissolving a cluster takes no keys back. A member reports this itself.
-std::optional<std::string> revoked_key_holder(const Folder& folder, ActiveAccounts& active) {
-  if (MemberFile::is_in(folder.directory())) return std::nullopt;
-  const std::vector<KeyHolder> holders = KeyHolders(folder.directory(), folder.keys()).add({});
-  if (holders.empty()) return std::nullopt;
-  const std::vector<std::string> problems = revoked_among(holders, active.accounts());
-  return problems.empty() ? std::nullopt : std::optional(problems.front());
-}
 
 }  // namespace
 
@@ -127,7 +116,7 @@ void AccountService::check_keys() {
     folder_.check_keys();
     // An earlier release's `strake user` asks for that file, and then edits it to no effect.
     if (!imported_ || !folder_.directory().contains(accounts_file))
-      return server_health_.on_keys(revoked_key_holder(folder_, active_accounts_));
+      return server_health_.on_keys(std::nullopt);
     server_health_.on_keys(fmt::format(
         "{} no longer counts; remove it, and repeat any change with this release's `strake user`",
         (folder_.path() / accounts_file).string()));

@@ -121,6 +121,15 @@ Contact::Contact(const net::Url& url, Duration timeout)
     members_.push_back(port_of(first, Port::members));
 }
 
+Contact::Contact(const Invitation& invitation, Duration timeout)
+    : key_(invitation.server_key),
+      secret_(invitation.proof),
+      invited_(invitation.issued),
+      timeout_(timeout) {
+  for (const net::Address& first : invitation.members)
+    members_.push_back(port_of(first, Port::members));
+}
+
 Contact::Contact(const Folder& folder, const MemberFile& file, Duration timeout)
     : key_(net::public_key_of(folder.keys().tls)), timeout_(timeout) {
   for (const cluster::Address& member : file.membership.members) {
@@ -141,14 +150,11 @@ Overview Contact::ask(const cluster::Address& member, const Greeting::Request& r
   return ask({port_of(member, Port::members)}, request, std::nullopt).front();
 }
 
-void Contact::confirm_account() const {
-  std::ignore = ask(members_, ConfirmAccount{}, std::nullopt);
-}
-
 std::vector<Overview> Contact::ask(const std::vector<net::Address>& members,
                                    const Greeting::Request& request,
                                    std::optional<Duration> for_others) const {
-  Round round(key_, {cluster::protocol_version, account_, secret_, request}, timeout_, for_others);
+  Round round(key_, {cluster::protocol_version, account_, secret_, request, invited_}, timeout_,
+              for_others);
   for (const net::Address& member : members) round.dial(member);
   return round.finish();
 }

@@ -1,6 +1,7 @@
 #pragma once
 #include "folder/folder.hpp"
 #include "runtime/cluster/greeting.hpp"
+#include "runtime/cluster/invitation.hpp"
 
 namespace strake::server {
 
@@ -10,6 +11,7 @@ class Contact {
  public:
   // By an administrator's URL.
   Contact(const net::Url& url, Duration timeout);
+  Contact(const Invitation& invitation, Duration timeout);
   // By a member's folder. Throws WrongFolder.
   Contact(const Folder& folder, Duration timeout)
       : Contact(folder, MemberFile::read(folder.directory()), timeout) {}
@@ -22,8 +24,6 @@ class Contact {
   [[nodiscard]] cluster::Status status() const { return survey().front().status; }
   [[nodiscard]] Overview ask(const cluster::Address& member,
                              const Greeting::Request& request) const;
-  // Returns once any member at the URL's addresses has accepted its account.
-  void confirm_account() const;
   [[nodiscard]] Duration timeout() const { return timeout_; }
 
  private:
@@ -36,6 +36,7 @@ class Contact {
   std::string key_;
   std::string account_;
   std::string secret_;
+  std::optional<std::uint32_t> invited_;
   Duration timeout_;
 };
 

@@ -7,7 +7,6 @@
 #include "folder/generation.hpp"
 #include "folder/member_file.hpp"
 #include "protocol/failure.hpp"
-#include "runtime/accounts/key_holders.hpp"
 #include "runtime/listener/stray_clients.hpp"
 
 // What is said on a member's port for other members. The listener proves the database's key by TLS,
@@ -48,16 +47,14 @@ struct ArchivePath {
 
 // A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
 using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState, SentOn,
-                          std::vector<KeyHolder>, ArchivePath>;
+                          ArchivePath>;
 
-// The rest are from commands. Each gets one MembersReply.
+// The rest are from commands. Each gets one MembersReply. rights.hpp says who may give which.
 struct AskOverview {};
-struct AskInvitation {};
+struct AskBootstrap {};
 struct Vouch {};
 // Vouch is refused with this for a few seconds at most.
 inline constexpr std::string_view still_reading_archive = "it is still reading the archive";
-// From a member that was given this account, and may have missed its revocation.
-struct ConfirmAccount {};
 
 struct SwitchOver {
   cluster::Name successor;  // Or empty, for the best standby.
@@ -77,23 +74,24 @@ struct CheckStore {
 struct Dissolve {};
 
 struct Greeting {
-  using Request = std::variant<OpenLink, AskOverview, AskInvitation, Vouch, SwitchOver, AddMember,
-                               Dissolve, ConfirmAccount, CheckStore>;
+  using Request = std::variant<OpenLink, AskOverview, AskBootstrap, Vouch, SwitchOver, AddMember,
+                               Dissolve, CheckStore>;
 
   std::uint32_t protocol = cluster::protocol_version;
-  std::string account;  // An administrator's, or empty if `secret` is the cluster's.
-  std::string secret;
+  std::string account;  // An administrator's, or empty.
+  std::string secret;   // The account's, an invitation's proof, or else the cluster's.
   Request request;
+  std::optional<std::uint32_t> invited;  // When that invitation was issued.
 };
 
 // All that a new member's folder needs.
-struct Invitation {
+struct Bootstrap {
   Keys keys;
   MemberFile sender;
   Descent descent;
   ArchiveBefore archive_before;
 
-  [[nodiscard]] static Invitation from(const Folder& folder, const MemberFile& file) {
+  [[nodiscard]] static Bootstrap from(const Folder& folder, const MemberFile& file) {
     return {folder.keys(), file, Descent::of(folder.directory(), file.membership.history),
             ArchiveBefore::read(folder.directory())};
   }
@@ -103,8 +101,7 @@ struct Overview {
   cluster::Name name;  // Of the member that gives it.
   cluster::Status status;
   std::vector<std::string> own_problems;  // Such as a single server could have.
-  std::optional<Invitation> invitation;   // If it was asked for.
-  bool withholds_keys = false;            // Until somebody who has them vouches.
+  std::optional<Bootstrap> bootstrap;     // If it was asked for.
 };
 
 // A Failure is encoded as in a Post, and the same in every version.

@@ -68,7 +68,6 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
       leave_(std::move(leave)),
       listener_(listener),
       strays_(routing.strays()),
-      key_holders_(resources.folder.directory(), resources.folder.keys()),
       store_(resources, routing, listener, *this),
       file_(std::move(file)),
       port_(context_, self_, resources.folder.keys().tls, secret_, process_,
@@ -112,7 +111,7 @@ void MemberHost::start(std::string metrics_address) {
 void MemberHost::stop() {
   context_.stop();
   thread_ = {};
-  for (JobPool* pool : {&commands_, &inquiries_, &background_jobs_, &jobs_}) pool->stop();
+  for (JobPool* pool : {&commands_, &background_jobs_, &jobs_}) pool->stop();
   store_.stop();
   member_.reset();
 }
@@ -219,14 +218,10 @@ void MemberHost::save(const cluster::Membership& membership) {
 
 void MemberHost::open_store(AsMember how) {
   lost_commit_.reset();
-  serving_ = false;
   store_.open(how);
 }
 
-void MemberHost::start_serving() {
-  serving_ = true;
-  store_.start_serving(others_archives_);
-}
+void MemberHost::start_serving() { store_.start_serving(others_archives_); }
 
 void MemberHost::on_lost_commit(const std::string& reason) {
   post([this, reason](Time now) {
@@ -249,8 +244,6 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
     strays_.expect(*client, LeaseClock::now());
   } else if (const auto* idle = std::get_if<Idle>(&post)) {
     port_.confirm(from, idle->process);
-  } else if (const auto* holders = std::get_if<std::vector<KeyHolder>>(&post)) {
-    background_jobs_.post([this, theirs = *holders] { key_holders_.add(theirs); });
   } else if (const auto* archive = std::get_if<ArchivePath>(&post)) {
     others_archives_[from] = archive->path;
   } else {
@@ -291,20 +284,6 @@ void MemberHost::share_archive_state() {
       });
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the archiver reports this.
     }
-  });
-}
-
-// Only a primary's accounts are sure to be current.
-void MemberHost::share_key_holders() {
-  if (std::exchange(sharing_key_holders_, true)) return;
-  background_jobs_.post([this, serving = serving_] {
-    const std::vector<KeyHolder> holders = key_holders_.add({});
-    const auto accounts = serving && !holders.empty() ? store_.accounts() : std::nullopt;
-    post([this, holders, accounts](Time /*now*/) {
-      sharing_key_holders_ = false;
-      key_problems_ = accounts ? revoked_among(holders, *accounts) : std::vector<std::string>();
-      for (const auto& [name, heard] : heard_) port_.send(name, holders);
-    });
   });
 }
 
@@ -353,7 +332,6 @@ cluster::Status MemberHost::status_at(Time now) {
                     "its firewalls and its names",
                     self_.name, self_.for_clients));
   }
-  std::ranges::copy(key_problems_, std::back_inserter(status.other_problems));
   return status;
 }
 
@@ -368,9 +346,6 @@ void MemberHost::look_round(Time now) {
   remember_copy(status);
   use_first_start(status, now);
   use_deferred_vouch(status, now);
-  const auto in_sync = std::ranges::count_if(status.members, &cluster::MemberStatus::in_sync);
-  if (serving_primary(status) && std::cmp_equal(in_sync, cluster::full_cluster))
-    withholds_keys_ = false;
   direct_clients(status, now);
   strays_.judge(status.role == cluster::Role::primary, listener_.connections() > 0, now);
   judge_reach(now);
@@ -379,7 +354,6 @@ void MemberHost::look_round(Time now) {
   if (now >= share_at_) {
     share_at_ = now + sharing_interval;
     share_archive_state();
-    share_key_holders();
     share_client_sent_on();
   }
   const MutexLock lock(mutex_);

@@ -79,7 +79,6 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void judge_reach(Time now);
   void log_obstacle(const cluster::Status& status, Time now);
   void share_archive_state();
-  void share_key_holders();
   void share_client_sent_on();
   void note_lack_of_archive(std::vector<std::string>& problems) const;
   void take_archive_state(const cluster::Name& from, const ArchiveState& state);
@@ -87,14 +86,8 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   // These are in commands.cpp.
   void on_command(const Greeting& greeting, const MemberPort::Reply& reply);
   void attend(const Greeting& greeting, const MemberPort::Reply& reply);
-  [[nodiscard]] KeyHolder as_key_holder(const std::string& account);
-  [[nodiscard]] bool has_keys(const Greeting& greeting);
-  [[nodiscard]] std::optional<protocol::Failure> refusal_of(const Greeting& greeting);
-  [[nodiscard]] std::optional<protocol::Failure> doubt_about(const Greeting& greeting) const;
   [[nodiscard]] cluster::Member::Refusal vouch(Time now);
-  [[nodiscard]] cluster::Member::Refusal take_word(bool by_holder, Time now);
-  [[nodiscard]] cluster::Member::Refusal carry_out(const Greeting::Request& request, bool by_holder,
-                                                   Time now);
+  [[nodiscard]] cluster::Member::Refusal carry_out(const Greeting::Request& request, Time now);
 
   // These two are for any thread.
   [[nodiscard]] cluster::Status status() const;
@@ -108,7 +101,6 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   const std::function<void()> leave_;
   const Listener& listener_;
   StrayClients& strays_;
-  KeyHolders key_holders_;
   std::string metrics_address_;
   StoreHost store_;  // It outlives the events that are never run.
 
@@ -117,9 +109,6 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   // As of the last heartbeat.
   cluster::Status status_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<Time> heard_of_archive_ = Time::min();  // From a member that has one.
-  // An account without the keys has vouched. This ends once one with them has, or three are in
-  // sync.
-  std::atomic<bool> withholds_keys_ = false;
 
   net::asio::io_context context_{1};
   net::asio::steady_timer timer_{context_};
@@ -131,7 +120,6 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   bool dissolved_ = false;
   Time granted_elsewhere_until_;
   std::optional<FirstStart> first_start_;  // Until its store has first been opened.
-  bool serving_ = false;                   // With the store as last opened.
   std::map<cluster::Name, Heard> heard_;
   std::optional<std::string> lost_commit_;  // Found since the store was opened.
   OthersArchives others_archives_;
@@ -143,14 +131,11 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   std::string logged_obstacle_;
   Time quiet_until_;  // About an obstacle.
   Time share_at_;
-  bool sharing_key_holders_ = false;
-  std::vector<std::string> key_problems_;
 
   DiskPulse pulse_{resources_.folder.directory()};
   JobPool jobs_;
   JobPool background_jobs_{{"strake-chores"}};
   JobPool commands_{{"strake-commands"}};
-  JobPool inquiries_{{"strake-inquiry", 4}};  // These wait for other members' `commands_`.
   std::jthread thread_;
 };
 

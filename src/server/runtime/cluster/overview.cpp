@@ -84,7 +84,7 @@ std::vector<std::string> problems_in(const cluster::Status& status) {
   if (!serving_primary(status)) problems.push_back(obstacle_in(status));
   if (!status.register_answers) {
     problems.emplace_back("etcd does not answer, so the cluster cannot outlast another failure");
-    if (has_lost_etcd(status)) problems.back() += "; if that lasts, run `strake cluster vouch`";
+    if (has_lost_etcd(status)) problems.back() += "; if that lasts, run `strake cluster vouch DIR`";
   }
   for (const cluster::MemberStatus& member : status.members) {
     if (!member.doubt.empty()) {

@@ -165,11 +165,6 @@ std::optional<Accounts> StoreHost::accounts() {
   return open_ ? open_->store().accounts() : last_accounts_;
 }
 
-bool StoreHost::revocations_are_settled() {
-  const MutexLock lock(mutex_);
-  return open_ && !open_->store().replica().log().has_hidden_revocation();
-}
-
 std::vector<std::string> StoreHost::problems() {
   const MutexLock lock(mutex_);
   if (!open_) return {};

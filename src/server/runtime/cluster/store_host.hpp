@@ -41,8 +41,6 @@ class StoreHost {
   void await_first_opening();
   // The newest that it has had.
   [[nodiscard]] std::optional<Accounts> accounts();
-  // Whether its store is open, and those show every revocation in its log.
-  [[nodiscard]] bool revocations_are_settled();
   [[nodiscard]] std::vector<std::string> problems();
   void note_backup(CommitNumber commit);
   // As `strake status --json`. Nothing if the core does not answer.

@@ -1,0 +1,24 @@
+#pragma once
+#include "runtime/cluster/greeting.hpp"
+#include "runtime/cluster/invitation.hpp"
+
+namespace strake::server {
+
+// Decides who may give which command to a member.
+//
+// | Whoever has            | May                                        |
+// | A member's folder      | Give every command                         |
+// | An invitation          | See the status, add a member, get the keys |
+// | An administrator's URL | See the status, switch over                |
+//
+// So an account gains nothing that outlasts it, even from a member that missed its revocation.
+struct Rights {
+  cluster::Name member;
+  std::string cluster_secret;
+  std::optional<Accounts> accounts;  // The newest that the member has had.
+  WallSeconds now;
+
+  [[nodiscard]] std::optional<protocol::Failure> refusal_of(const Greeting& greeting) const;
+};
+
+}  // namespace strake::server
