@@ -110,7 +110,7 @@ def supervise(module, case):
                 stdout=file,
                 stderr=file,
                 cwd=folder,
-                env={**os.environ, "TMPDIR": folder},
+                env={**os.environ, "TMPDIR": folder, "STRAKE_ANCHORS": f"{folder}/anchors"},
                 start_new_session=True,
             )
         try:

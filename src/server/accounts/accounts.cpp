@@ -151,9 +151,13 @@ Credentials import_credentials(Accounts accounts) {
   return {keys, with_keys(std::move(accounts), keys)};
 }
 
-protocol::Credentials export_credentials(const Accounts& accounts, Exporter exporter) {
+protocol::Credentials export_credentials(const Accounts& accounts, const Exporter& exporter) {
   Json keys = {{"tls", accounts.server.tls}};
-  if (exporter.generation != 0) keys["generation"] = exporter.generation;
+  if (const Lineage& lineage = exporter.lineage; lineage.generation != 0) {
+    keys["generation"] = lineage.generation;
+    keys["replaced"] = lineage.replaced;
+    keys["replaced_below"] = lineage.replaced_below;
+  }
   if (exporter.archive_place != 0) keys["archive"] = exporter.archive_place;
   return {with_version(std::move(keys)), to_text(accounts)};
 }
@@ -161,7 +165,10 @@ protocol::Credentials export_credentials(const Accounts& accounts, Exporter expo
 Exporter exporter_of(const protocol::Credentials& exported) {
   return parse_with(exported.keys, [](const Json& fields) {
     constexpr std::uint64_t unknown = 0;
-    return Exporter{fields.value("generation", unknown), fields.value("archive", unknown)};
+    Lineage lineage = Lineage::numbered(fields.value("generation", unknown));
+    lineage.replaced = fields.value("replaced", lineage.replaced);
+    lineage.replaced_below = fields.value("replaced_below", lineage.replaced_below);
+    return Exporter{std::move(lineage), fields.value("archive", unknown)};
   });
 }
 

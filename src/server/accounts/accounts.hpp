@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "model/lineage.hpp"
 #include "protocol/replies.hpp"
 #include "store/accounts.hpp"
 
@@ -49,13 +50,13 @@ inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "rea
 
 // What a restore needs to know of the folder that was backed up. Zero is unknown.
 struct Exporter {
-  std::uint64_t generation = 0;
+  Lineage lineage;
   std::uint64_t archive_place = 0;
 };
 // For a backup: the server's identity, and enough to check a secret but not to make one, nor to
 // sign anything.
 [[nodiscard]] protocol::Credentials export_credentials(const Accounts& accounts,
-                                                       Exporter exporter = {});
+                                                       const Exporter& exporter = {});
 [[nodiscard]] Exporter exporter_of(const protocol::Credentials& exported);
 // Reads those of any release. This and the rest throw Malformed, and never repeat the text.
 [[nodiscard]] Accounts parse_credentials(const protocol::Credentials& exported);

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <fstream>
 #include <set>
 
@@ -50,16 +51,32 @@ std::string whereabouts(const Directory& folder) {
                      first_line_of("/proc/sys/kernel/hostname"), fmt::join(marks, " "));
 }
 
-bool was_granted_here(const Directory& folder) try {
-  return read_needed_file(folder, outstanding_file) == whereabouts(folder);
+std::chrono::milliseconds since_1970() {
+  return duration_cast<std::chrono::milliseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+}
+
+struct Outstanding {
+  std::string whereabouts;
+  std::chrono::milliseconds granted;  // By the clock of that machine.
+};
+
+// The time follows the last line break. Before format 6 it was the generation.
+Outstanding read_outstanding(const Directory& folder, const MemberFile& member) try {
+  const std::string text = read_needed_file(folder, outstanding_file);
+  const std::size_t end = text.rfind('\n');
+  auto time = static_cast<std::int64_t>(member.generation);
+  if (end != std::string::npos) std::from_chars(&text[end + 1], text.data() + text.size(), time);
+  return {text.substr(0, end), std::chrono::milliseconds(std::max<std::int64_t>(time, 0))};
 } catch (const Error&) {
-  return false;
+  return {"", since_1970()};
 }
 
 }  // namespace
 
 void grant_first_start(const Directory& folder, const MemberFile& member, FirstStart start) {
-  replace_file(folder, outstanding_file, whereabouts(folder));
+  replace_file(folder, outstanding_file,
+               fmt::format("{}\n{}", whereabouts(folder), since_1970().count()));
   const Granted content{start, LeaseClock::now() + grant_lasts};
   const std::string name = grant_name(member);
   const Descriptor grant(shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR));
@@ -85,12 +102,11 @@ std::optional<FirstStart> take_first_start(const Directory& folder, const Member
   return granted ? std::optional(content.start) : std::nullopt;
 }
 
-// The generation is no earlier than the grant, by the clock of the machine that made both.
 Duration first_start_outstanding(const Directory& folder, const MemberFile& member) {
   if (member.membership.founding > 0 || !folder.contains(outstanding_file)) return {};
-  if (was_granted_here(folder)) return {};
-  const Duration age = std::chrono::system_clock::now().time_since_epoch() -
-                       std::chrono::milliseconds(member.generation);
+  const Outstanding outstanding = read_outstanding(folder, member);
+  if (outstanding.whereabouts == whereabouts(folder)) return {};
+  const Duration age = since_1970() - outstanding.granted;
   return std::clamp(grant_lasts + clocks_may_differ - age, Duration(), grant_lasts);
 }
 

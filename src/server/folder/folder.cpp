@@ -140,8 +140,8 @@ void Folder::complete(const Directory& folder, const Keys& keys) {
 
 std::vector<std::string> Folder::completing_files() {
   std::vector<std::string> names;
-  for (const char* name :
-       {generation_file, Descent::file_name, unserved_file, address_file, keys_file}) {
+  for (const char* name : {lineage_file, generation_file, Descent::file_name, unserved_file,
+                           address_file, keys_file}) {
     names.insert(names.end(), {name, draft_of(name)});
   }
   return names;
@@ -180,6 +180,10 @@ Accounts Folder::accounts() const {
     if (auto stored = stored_accounts(disk)) return *std::move(stored);  // Imported meanwhile.
     throw;
   }
+}
+
+std::string Folder::origin() const try { return accounts().server.origin; } catch (const Error&) {
+  return net::public_key_of(keys_.tls);
 }
 
 net::Url Folder::url(const std::string& account, const net::Address& address) const {
@@ -356,6 +360,7 @@ void Folder::adopt(bool new_history) const {
   directory_.force_path();
   const auto history = new_history ? std::optional(net::random_number()) : std::nullopt;
   const std::uint64_t found = storage::read_root(disk).identity.history;
+  const Generation generation = history ? renew_lineage(directory_, origin()).generation : 0;
   Store::adopt(disk, history);
   // A server of 0.1 may have given an archive files, but none of this history.
   if (history && is_inherited() && !ArchiveState::is_in(directory_)) {
@@ -379,7 +384,7 @@ void Folder::adopt(bool new_history) const {
   Descent descent = Descent::of(directory_, found);
   descent.adopted_from.push_back(std::exchange(descent.history, *history));
   try {
-    begin_history(directory_, std::move(descent));
+    begin_history(directory_, std::move(descent), generation);
   } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): it then passes for an older one.
   }
 }

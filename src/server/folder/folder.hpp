@@ -39,6 +39,8 @@ class Folder {
 
   // With every change that has been confirmed. These two take no lock, and change nothing.
   [[nodiscard]] Accounts accounts() const;
+  // As in ServerIdentity. If the accounts cannot be read, what it is unless the keys were replaced.
+  [[nodiscard]] std::string origin() const;
   // Throws NotFound.
   [[nodiscard]] net::Url url(const std::string& account, const net::Address& address) const;
   // For an account that is known to have this salt.

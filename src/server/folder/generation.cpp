@@ -2,7 +2,6 @@
 
 #include "archive/state.hpp"
 #include "files/slot_file.hpp"
-#include "folder/member_file.hpp"
 
 namespace strake {
 namespace {
@@ -33,24 +32,18 @@ bool is_unserved(const Directory& database, std::uint64_t history) {
 
 }  // namespace
 
-std::uint64_t generation_of(const Directory& folder) {
-  try {
-    if (MemberFile::is_in(folder)) return MemberFile::read(folder).generation;
-    return std::max(noted_generation(folder), whatever_descent_in(folder).generation);
-  } catch (const Error&) {
-    return 0;
-  }
+std::uint64_t generation_of(const Directory& folder) try {
+  return lineage_of(folder).generation;
+} catch (const Error&) {
+  return 0;
 }
 
-Lineage lineage_of(const Directory& folder) { return Lineage::numbered(generation_of(folder)); }
-
-std::uint64_t next_generation(const Directory& folder) {
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  return std::max<std::uint64_t>(generation_of(folder) + 1, now / std::chrono::milliseconds(1));
+std::uint64_t numbered_generation(const Directory& folder) {
+  return std::max(noted_generation(folder), whatever_descent_in(folder).generation);
 }
 
 void try_to_date(const Directory& archived, const Directory& database) {
-  const std::uint64_t arrival = generation_of(archived) == 0 ? next_generation(archived) : 0;
+  const std::uint64_t arrival = generation_of(archived) == 0 ? draw_successor({}).generation : 0;
   try {
     raise_generation(archived, std::max(arrival, generation_of(database)));
   } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): it then passes for the latest.
@@ -69,22 +62,13 @@ void Descent::write(const Directory& database) const {
   file.force();
 }
 
-void begin_history(const Directory& database, Descent descent, std::uint64_t known) {
+void begin_history(const Directory& database, Descent descent, Generation generation) {
   constexpr std::size_t most_ancestors = 256;  // They must fit in a block.
   auto& ancestors = descent.adopted_from;
   if (ancestors.size() > most_ancestors) ancestors.erase(ancestors.begin());
-  descent.began = descent.generation = std::max(next_generation(database), known + 1);
-  raise_generation(database, descent.generation);
+  descent.began = descent.generation = generation;
   descent.write(database);
   note_unserved(database, descent.history);
-}
-
-// The descent goes first, since only the other file may say when the history began.
-void renew_generation(const Directory& database, std::uint64_t history) {
-  Descent descent = Descent::of(database, history);
-  descent.generation = next_generation(database);
-  descent.write(database);
-  raise_generation(database, descent.generation);
 }
 
 void note_unserved(const Directory& database, std::uint64_t history) {
@@ -96,6 +80,7 @@ void note_served(const Directory& database) {
 }
 
 void check_generation(const Directory& database) {
+  check_lineage(database);
   std::ignore = read_generation(database);
   std::ignore = SlotFile::read<Descent>(database, Descent::file_name);
 }

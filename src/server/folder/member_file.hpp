@@ -34,7 +34,7 @@ struct MemberFile {
   static constexpr const char* name = "member";
 
   std::string cluster_id;        // Random, and drawn anew by `init` and `force`.
-  std::uint64_t generation = 0;  // As in generation.hpp.
+  std::uint64_t generation = 0;  // The cluster's. Its list is in lineage_file.
   cluster::Address self;         // The list of members lacks it once it has been replaced.
   cluster::Membership membership;
 

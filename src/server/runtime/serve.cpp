@@ -142,6 +142,7 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
                                   options.folder.string(), address->to_string()));
   }
   folder.require_current();
+  mend_lineage(folder.directory());
   if (MemberFile::is_in(folder.directory())) {
     serve_member(options, folder, std::move(turn), file_limit);
     return true;

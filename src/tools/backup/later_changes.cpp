@@ -158,7 +158,7 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
 void LaterChanges::note_predecessor(std::uint64_t history) {
   try {
     const Directory folder(archive_ / history_folder_name(history));
-    predecessors_.generation = std::max(predecessors_.generation, generation_of(folder));
+    predecessors_.lineages.push_back(lineage_of(folder));
     std::vector<Extent>& extents = predecessors_.extents.emplace_back();
     for (auto files = archived_files(folder); !files.empty() && extents.empty(); files.pop_back()) {
       extents = readable_extents(folder, history, files.back());

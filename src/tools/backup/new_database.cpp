@@ -135,7 +135,9 @@ void NewDatabase::finish(const Credentials& credentials, const Predecessors& pre
   flush();
   store_.close();
   folder_.expect(Folder::completing_files());
-  begin_history(disk_.directory(), {store_.history()}, predecessors.generation);
+  const Lineage lineage =
+      renew_lineage(disk_.directory(), credentials.accounts.server.origin, predecessors.lineages);
+  begin_history(disk_.directory(), {store_.history()}, lineage.generation);
   Folder::complete(disk_.directory(), credentials.keys);
   folder_.keep();
 }

@@ -12,7 +12,7 @@ namespace strake::backup {
 
 // What is known of the histories that a new one follows.
 struct Predecessors {
-  std::uint64_t generation = 0;  // The highest.
+  std::vector<Lineage> lineages;
   std::vector<std::vector<Extent>> extents;
 };
 

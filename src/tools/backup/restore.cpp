@@ -109,7 +109,7 @@ class Restorer {
     reached_.has_administrator = std::ranges::any_of(accounts.by_name, [](const auto& entry) {
       return entry.second.role == Role::administrator;
     });
-    predecessors_.generation = std::max(predecessors_.generation, exporter_.generation);
+    predecessors_.lineages.push_back(exporter_.lineage);
     database_.note_usual_archive(exporter_.archive_place);
     database_.finish(import_credentials(std::move(accounts)), predecessors_);
     return reached_;

@@ -66,8 +66,9 @@ StoppedDatabase::State migrate_current(const Folder& database) {
 
 void make_first_member(const Folder& database, const cluster::Address& self,
                        const StoppedDatabase::State& state) {
+  const Lineage lineage = renew_lineage(database.directory(), database.origin());
   const MemberFile file{.cluster_id = net::random_hex(net::secret_bytes),
-                        .generation = next_generation(database.directory()),
+                        .generation = lineage.generation,
                         .self = self,
                         .membership = {.history = state.history,
                                        .name = self.name,
@@ -365,6 +366,7 @@ void furnish(const fs::path& folder, const server::Bootstrap& bootstrap,
   make_folder(folder);
   const Directory directory(folder);
   file.write(directory);
+  write_lineage(directory, bootstrap.lineage);
   bootstrap.descent.write(directory);
   if (bootstrap.archive_before.place != 0) bootstrap.archive_before.write(directory);
   Folder::complete(directory, bootstrap.keys);
@@ -455,7 +457,7 @@ std::string dissolve_cluster(const fs::path& folder) {
   const std::vector<cluster::Address> standbys = standbys_in(overviews);
 
   // It needs room, so nobody has been stopped yet.
-  renew_generation(database.directory(), MemberFile::read(database.directory()).membership.history);
+  renew_lineage(database.directory(), database.origin());
   if (standbys.size() > 1) retire(contact, standbys.front());
   const cluster::Status last_word = retire(contact, self);
   if (last_word.term != status.term || (last_word.members.size() > 1 && standbys.empty())) {

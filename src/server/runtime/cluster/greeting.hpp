@@ -88,11 +88,13 @@ struct Greeting {
 struct Bootstrap {
   Keys keys;
   MemberFile sender;
+  Lineage lineage;
   Descent descent;
   ArchiveBefore archive_before;
 
   [[nodiscard]] static Bootstrap from(const Folder& folder, const MemberFile& file) {
-    return {folder.keys(), file, Descent::of(folder.directory(), file.membership.history),
+    return {folder.keys(), file, lineage_of(folder.directory()),
+            Descent::of(folder.directory(), file.membership.history),
             ArchiveBefore::read(folder.directory())};
   }
 };

@@ -17,7 +17,7 @@ constexpr std::chrono::seconds failed_read_counts{10};
 
 Exporter ServerHealth::as_exporter(const Folder& folder) {
   const std::filesystem::path archive = read_link(folder.directory()).archive;
-  return {generation_of(folder.directory()), archive.empty() ? 0 : ArchiveState::place_of(archive)};
+  return {lineage_of(folder.directory()), archive.empty() ? 0 : ArchiveState::place_of(archive)};
 }
 
 void ServerHealth::on_monitor(std::string address) {

@@ -1,0 +1,177 @@
+#include "folder/anchor.hpp"
+
+#include <pwd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fmt/core.h>
+
+#include "store/accounts.hpp"
+#include "store/state/root.hpp"
+
+namespace strake {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The package makes it, since its user's home is on the data's volume.
+constexpr const char* system_anchors = "/var/lib/strake-anchors";
+constexpr std::string_view anchor_suffix = ".anchor";
+// They must fit in a block. A shorter list can only turn `replaced` into `unrelated`.
+constexpr std::size_t most_anchored_generations = 400;
+
+struct AnchorRecord {
+  std::string host;
+  std::uint16_t port = 0;
+  Lineage lineage;
+  Position position;
+};
+
+std::optional<fs::path> absolute_path_in(const char* variable) {
+  const char* value = secure_getenv(variable);
+  return value != nullptr && *value == '/' ? std::optional<fs::path>(value) : std::nullopt;
+}
+
+std::optional<fs::path> home_of(uid_t user) {
+  passwd entry{};
+  passwd* found = nullptr;
+  std::vector<char> text(16 * 1024);
+  getpwuid_r(user, &entry, text.data(), text.size(), &found);
+  return found != nullptr ? std::optional<fs::path>(entry.pw_dir) : std::nullopt;
+}
+
+std::optional<uid_t> owner_of(const fs::path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 ? std::optional(status.st_uid) : std::nullopt;
+}
+
+uid_t user_of(const std::optional<Directory>& database) {
+  struct stat status{};
+  const bool known = geteuid() == 0 && database &&
+                     fstatat(database->descriptor(), storage::root_name, &status, 0) == 0;
+  return known ? status.st_uid : geteuid();
+}
+
+// A service and a shell have different environments, so the user's entry comes before $HOME. A
+// container may have neither.
+std::vector<fs::path> anchor_places(uid_t user) {
+  if (const char* chosen = secure_getenv("STRAKE_ANCHORS"); chosen != nullptr && *chosen != '\0') {
+    return {chosen};
+  }
+  std::vector<fs::path> places;
+  if (const auto owner = owner_of(system_anchors); owner && (owner == user || user == 0)) {
+    places.emplace_back(system_anchors);
+  }
+  for (const auto& home : {home_of(user), absolute_path_in("HOME")}) {
+    if (!home || owner_of(*home) != user) continue;
+    const fs::path place = *home / ".local/state/strake";
+    if (std::ranges::count(places, place) > 0) continue;
+    if (access(home->c_str(), W_OK) == 0) places.push_back(place);
+  }
+  places.emplace_back(fmt::format("/var/tmp/strake-anchors-{}", user));
+  return places;
+}
+
+Directory made_privately(const fs::path& path) {
+  if (auto found = Directory::find(path)) return *std::move(found);
+  if (!path.has_relative_path()) throw_disk_error("make the folder", path, ENOENT);
+  const Directory parent = made_privately(path.parent_path());
+  return path.has_filename() ? parent.make_child(path.filename()) : parent;
+}
+
+bool overlap(const net::Address& one, const net::Address& other) {
+  return one.port == other.port &&
+         (one.host == other.host || one.host == any_host || other.host == any_host);
+}
+
+std::string anchor_name(net::Address address) {
+  std::ranges::replace(address.host, '/', '_');
+  return fmt::format("{:.200}-{}{}", address.host, address.port, anchor_suffix);
+}
+
+std::optional<Anchor> read_anchor(const Directory& folder, const std::string& name) try {
+  bool unreadable = false;  // Then the other block will do.
+  auto record = SlotFile::read<AnchorRecord>(folder, name, &unreadable);
+  if (!record) return std::nullopt;
+  return Anchor{folder.path() / name,
+                {record->host, record->port},
+                {std::move(record->lineage), record->position}};
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+Anchors::Anchors(std::string_view origin, const std::optional<Directory>& database)
+    : name_(fmt::format("{:016x}", digest_of(origin))),
+      owner_(user_of(database)),
+      places_(anchor_places(geteuid())) {
+  if (owner_ == geteuid()) return;
+  for (fs::path& place : anchor_places(owner_)) {
+    if (std::ranges::count(places_, place) == 0) places_.push_back(std::move(place));
+  }
+}
+
+// Whoever could write there could stop the server.
+bool Anchors::is_private(const Directory& folder) const {
+  struct stat status{};
+  return fstat(folder.descriptor(), &status) == 0 && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0 &&
+         (status.st_uid == 0 || status.st_uid == owner_ ||
+          (geteuid() == 0 && status.st_uid == owner_of(system_anchors)));
+}
+
+std::vector<Anchor> Anchors::all() const {
+  std::vector<Anchor> anchors;
+  for (const fs::path& place : places_) {
+    try {
+      const auto folder = Directory::find(place / name_);
+      if (!folder || !is_private(*folder)) continue;
+      for (const std::string& name : folder->list()) {
+        if (!name.ends_with(anchor_suffix)) continue;
+        if (auto anchor = read_anchor(*folder, name)) anchors.push_back(*std::move(anchor));
+      }
+    } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): it proves nothing.
+    }
+  }
+  return anchors;
+}
+
+std::vector<Anchor> Anchors::at(const net::Address& address) const {
+  std::vector<Anchor> anchors = all();
+  std::erase_if(anchors, [&](const Anchor& anchor) { return !overlap(anchor.address, address); });
+  return anchors;
+}
+
+Directory Anchors::folder() const {
+  std::error_code ignored;
+  Directory folder = made_privately(fs::absolute(places_.front() / name_, ignored));
+  if (is_private(folder)) return folder;
+  throw DiskError(fmt::format("another user can write to {}", folder.path().string()));
+}
+
+SlotFile Anchors::begin(const net::Address& address, const Evidence& evidence) const {
+  const Directory own = folder();
+  const std::string name = anchor_name(address);
+  const Buffer value = record(address, evidence);
+  SlotFile::replace_if_unreadable(own, name, value);
+  SlotFile file(own, name, value);
+  for (int block = 0; block < 2; ++block) {  // Or damage could bring another generation back.
+    file.write(value);
+    file.force();
+  }
+  for (const Anchor& earlier : at(address)) {
+    const Directory folder(earlier.file.parent_path());
+    if (folder.same_as(own) && earlier.file.filename() == name) continue;
+    if (folder.remove(earlier.file.filename())) folder.force();
+  }
+  return file;
+}
+
+Buffer Anchors::record(const net::Address& address, Evidence evidence) {
+  std::vector<Generation>& listed = evidence.lineage.replaced;
+  listed.resize(std::min(listed.size(), most_anchored_generations));
+  return encode(
+      AnchorRecord{address.host, address.port, std::move(evidence.lineage), evidence.position});
+}
+
+}  // namespace strake
