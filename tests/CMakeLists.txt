@@ -4,6 +4,11 @@ include(GoogleTest)
 # Most of the time that a test takes to compile goes on headers, so several files share a unit.
 set(CMAKE_UNITY_BUILD ON)
 
+# No test's server leaves an anchor on the real machine.
+file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/anchors.cmake
+  "set(ENV{STRAKE_ANCHORS} [[${CMAKE_CURRENT_BINARY_DIR}/anchors]])\n")
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_BINARY_DIR}/anchors.cmake)
+
 # strake_test(NAME [SIMULATED] [COST N] LIBRARY...) declares a test program made of every source file
 # in the calling folder. SIMULATED says that none of its tests depends on real time, so that they may
 # be starved of CPU. Tests with a higher COST, roughly the seconds of the longest, start first.

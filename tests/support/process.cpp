@@ -49,7 +49,17 @@ int await_exit(pid_t pid) {
   return ending.si_code == CLD_EXITED ? ending.si_status : 128 + ending.si_status;
 }
 
+// NOLINTNEXTLINE(cert-err58-cpp): no test can run without it.
+[[maybe_unused]] const bool has_own_machine = (move_to_another_machine(), true);
+
 }  // namespace
+
+void move_to_another_machine() {
+  static const TempFolder machines;
+  static int count = 0;
+  const fs::path anchors = machines.path() / std::to_string(++count);
+  setenv("STRAKE_ANCHORS", anchors.c_str(), /*overwrite=*/1);  // NOLINT(concurrency-mt-unsafe)
+}
 
 std::string read_file(const fs::path& path) {
   std::ostringstream bytes;

@@ -48,6 +48,9 @@ class TempFolder {
   std::filesystem::path path_;
 };
 
+// Programs that start from now on know nothing of what earlier ones served. A test begins so.
+void move_to_another_machine();
+
 // A child process, with its output kept in files. It dies with this object, or with the test.
 class Process {
  public:

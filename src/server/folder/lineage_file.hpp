@@ -26,7 +26,7 @@ void mend_lineage(const Directory& database);
 Lineage renew_lineage(const Directory& database, std::string_view origin,
                       std::vector<Lineage> known = {});
 
-// For judge_copy(). Of a member's store, this has only what is durable.
+// For judge_copy(). A member that does not lead uses the second, with its log's outline.
 [[nodiscard]] CopyState copy_state(const Directory& database, const Store& store);
 [[nodiscard]] CopyState copy_state(const Directory& database, std::uint64_t history,
                                    const LogOutline& log);
