@@ -6,6 +6,7 @@ from pathlib import Path
 
 from machines import PORT, Cluster, Counting, runtime_directory, take_own_network
 
+import harness
 from harness import HANG_TIME, Server, attempt, cli, succeed, within
 
 
@@ -116,7 +117,7 @@ def test_a_dissolved_cluster_outranks_its_earlier_restores():
     succeed(cluster.cli("backup", "backup"))
     succeed(cli("restore", "backup", "trial"))
     survivor = cluster.dissolve(*cluster.machines[1:])
-    trial, live = (int((it / "generation").read_text()) for it in (Path("trial"), survivor.folder))
+    (trial, _), (live, _) = harness.lineage("trial"), harness.lineage(survivor.folder)
     assert live > trial
 
 

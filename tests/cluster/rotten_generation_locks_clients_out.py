@@ -1,4 +1,4 @@
-"""Damage to the file `generation` is reported, and the cluster's URL still works."""
+"""Damage to the file `lineage` is reported, and the cluster's URL still works."""
 
 from machines import Cluster
 
@@ -10,7 +10,7 @@ def test_after_dissolve():
     cluster = Cluster().form()
     cluster.put("part", "steel")
     survivor = cluster.dissolve()
-    flip(survivor.folder / "generation", 3)
+    flip(survivor.folder / "lineage", 15)
     assert cli("verify", survivor.folder).returncode == 12
     survivor.flags = ["--listen", survivor.address]
     survivor.start()

@@ -1,5 +1,6 @@
 """The newest restore may serve with its database's archive."""
 
+import time
 from pathlib import Path
 
 from harness import cli, succeed
@@ -9,7 +10,9 @@ from operating import archived, put, replace_by_a_restore, restore, serve_instea
 def test_that_an_earlier_release_made():
     replace_by_a_restore(server := archived())
     succeed(restore("second"))
+    Path("second/generation").write_text(f"{time.time_ns() // 10**6}\n")
     for file in (
+        Path("second/lineage"),
         Path("second/descent"),
         Path("second/unserved"),
         *Path("archive").glob("*/generation"),

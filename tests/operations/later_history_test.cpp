@@ -1,4 +1,5 @@
 // A restore or an adoption carries a database on under another history, in the same archive.
+#include "folder/lineage_file.hpp"
 #include "net/url.hpp"
 #include "operations/archive_fixture.hpp"
 
@@ -79,7 +80,7 @@ TEST_F(LaterHistory, KE9IsFollowedByAClustersClientsThoughItsClockIsBehind) {
   ASSERT_THAT(ask({"backup", target}), succeeds());
   const fs::path noted = history_folder() / "generation";
   net::Url url = net::Url::parse(server.url());
-  url.cluster = std::stoull(read_file(server.folder() / "generation"));
+  url.cluster = lineage_of(Directory(server.folder())).generation;
   EXPECT_TRUE(eventually([&] { return fs::exists(noted); }));
 
   const Faults faults;

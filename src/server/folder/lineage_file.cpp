@@ -11,7 +11,8 @@
 namespace strake {
 namespace {
 
-constexpr std::uint64_t lineage_seed = 6;  // The format.
+constexpr std::uint64_t lineage_seed = 6;              // The format.
+constexpr std::size_t most_listed_generations = 1024;  // A client's Hello carries them.
 
 struct StoredLineage {
   Lineage newest;
@@ -115,6 +116,13 @@ Lineage draw_successor(std::span<const Lineage> known) {
   // Every database's first home has generation zero.
   Lineage next = Lineage().successor(number);
   for (const Lineage& one : known) next.add_replaced(one);
+  // A shorter list only leaves more to an operator. What is known at second hand goes first.
+  const auto is_direct = [&](Generation listed) {
+    return listed == 0 || std::ranges::count(known, listed, &Lineage::generation) > 0;
+  };
+  std::ranges::stable_partition(next.replaced, is_direct);
+  next.replaced.resize(std::min(next.replaced.size(), most_listed_generations));
+  std::ranges::sort(next.replaced);
   return next;
 }
 
