@@ -16,6 +16,10 @@ set(STRAKE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,u
 
 include(GNUInstallDirs)
 include(cmake/Toolchain.cmake)
+if(WIN32)
+  include(cmake/Windows.cmake)
+  return()
+endif()
 include(cmake/Dependencies.cmake)
 
 add_subdirectory(src)

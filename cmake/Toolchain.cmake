@@ -22,9 +22,11 @@ if(STRAKE_SANITIZE MATCHES thread)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # Asio uses fences.
 endif()
 
-# Declares a library made of every source file in the calling folder.
+# Declares a library made of every source file in the calling folder, and in its subfolder for this
+# system: `linux` or `windows`.
 function(strake_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  string(TOLOWER ${CMAKE_SYSTEM_NAME} system)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp ${system}/*.cpp)
   add_library(${name} STATIC ${sources})
   target_include_directories(${name} PUBLIC
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>

@@ -1,10 +1,8 @@
 #include "engine/fork_guard.hpp"
 
-#include <pthread.h>
-
-#include <new>
 #include <set>
 
+#include "base/forks.hpp"
 #include "base/mutex.hpp"
 
 namespace strake::client {
@@ -32,7 +30,7 @@ class ForkGuard::All {
     const auto before = []() STRAKE_UNCHECKED { get().lock(); };
     const auto in_parent = []() STRAKE_UNCHECKED { get().unlock(); };
     const auto in_child = []() STRAKE_UNCHECKED { get().in_child(); };
-    if (pthread_atfork(before, in_parent, in_child) != 0) throw std::bad_alloc();
+    on_fork(before, in_parent, in_child);
   }
 
   void lock() STRAKE_THREAD_SAFETY(acquire_capability(mutex_)) {

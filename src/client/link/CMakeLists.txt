@@ -1,2 +1,2 @@
 strake_library(strake_link strake_client strake_net)
-set_source_files_properties(arrivals.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+set_source_files_properties(linux/arrivals.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

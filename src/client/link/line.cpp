@@ -1,8 +1,5 @@
 #include "link/line.hpp"
 
-#include <poll.h>
-#include <sys/socket.h>
-
 #include <boost/asio/post.hpp>
 
 #include "base/codec.hpp"
@@ -10,6 +7,7 @@
 #include "link/dialer.hpp"
 #include "link/uplink.hpp"
 #include "model/limits.hpp"
+#include "net/sockets.hpp"
 
 namespace strake::net {
 namespace {
@@ -141,7 +139,7 @@ void Line::replace_call(CallPointer call) noexcept {
   if (call) hang_up(call);
 }
 
-// This also ends the wait of a thread in attend().
+// This also ends the wait of a thread in attend(), as far as sockets::shut_down() does.
 void Line::hang_up(const CallPointer& call) noexcept {
   try {
     asio::post(reactor_.context, [&socket_watcher = reactor_.socket_watcher, call] {
@@ -152,7 +150,7 @@ void Line::hang_up(const CallPointer& call) noexcept {
   } catch (...) {
     // The server is told, at least. The socket watcher keeps the descriptor.
     const MutexLock lock(mutex_);
-    if (call->open) shutdown(call->descriptor, SHUT_RDWR);
+    if (call->open) sockets::shut_down(call->descriptor);
   }
 }
 
@@ -245,10 +243,8 @@ bool Line::attend(std::unique_lock<std::mutex>& lock, Duration span) noexcept {
   CallPointer call = start_reading();
   if (!call) return false;
   lock.unlock();
-  pollfd socket{.fd = call->descriptor, .events = POLLIN};
   for (const Time until = LeaseClock::now() + span; span > 0s; span = until - LeaseClock::now()) {
-    const timespec timeout{span / 1s, (span % 1s).count()};
-    if (ppoll(&socket, 1, &timeout, nullptr) <= 0 || read(call)) break;
+    if (!sockets::await_readable(call->descriptor, span) || read(call)) break;
   }
   stop_reading(call);
   call.reset();  // Freeing a channel waits for a fork, which waits for the lock.

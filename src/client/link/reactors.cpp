@@ -1,13 +1,13 @@
 #include "link/reactors.hpp"
 
-#include <pthread.h>
-
 #include <algorithm>
 #include <deque>
 
 #include <boost/asio/executor_work_guard.hpp>
 
+#include "base/forks.hpp"
 #include "base/mutex.hpp"
+#include "net/sockets.hpp"
 #include "net/threads.hpp"
 
 namespace strake::net {
@@ -46,6 +46,7 @@ class Reactors {
 
  private:
   void start_one() STRAKE_REQUIRES(mutex_) {
+    if (reactors_.empty()) sockets::start();
     Reactor& reactor = reactors_.emplace_back();
     try {
       start_thread("strake-link", [&reactor] { run(reactor); }).detach();
@@ -64,10 +65,11 @@ class Reactors {
 }  // namespace
 
 Reactor& next_reactor() {
-  static auto* reactors = new Reactors;
-  // The parent's threads do not come along, and one of them may have held the mutex.
-  [[maybe_unused]] static const int afresh_in_a_child =
-      pthread_atfork(nullptr, nullptr, [] { reactors = new Reactors; });
+  static Reactors* reactors = [] {
+    // The parent's threads do not come along, and one of them may have held the mutex.
+    on_fork(nullptr, nullptr, [] { reactors = new Reactors; });
+    return new Reactors;
+  }();
   return reactors->next();
 }
 

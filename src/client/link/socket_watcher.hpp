@@ -1,8 +1,8 @@
 #pragma once
 #include <functional>
+#include <memory>
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 
 #include "base/containers.hpp"
 
@@ -18,6 +18,7 @@ class SocketWatcher {
   };
 
   explicit SocketWatcher(boost::asio::io_context& context);
+  ~SocketWatcher();
 
   // Starts waiting, if it is not: at first, and after an exception has left the context.
   void resume();
@@ -30,9 +31,11 @@ class SocketWatcher {
   void expect(int socket, Interest interest);
 
  private:
+  struct System;  // What the operating system's way of waiting needs.
+
   void report();
 
-  boost::asio::posix::stream_descriptor epoll_;
+  const std::unique_ptr<System> system_;
   bool waiting_ = false;
   HashMap<int, std::function<void()>> handlers_;
 };

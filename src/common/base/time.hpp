@@ -1,6 +1,5 @@
 #pragma once
 #include <chrono>
-#include <ctime>
 
 namespace strake {
 
@@ -15,11 +14,7 @@ struct LeaseClock {
   using time_point = std::chrono::time_point<LeaseClock>;
   static constexpr bool is_steady = true;
 
-  static time_point now() {
-    timespec time{};
-    clock_gettime(CLOCK_BOOTTIME, &time);
-    return time_point(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
-  }
+  static time_point now() noexcept;
 };
 
 using Time = LeaseClock::time_point;

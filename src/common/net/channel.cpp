@@ -1,22 +1,18 @@
 #include "net/channel.hpp"
 
-#include <sys/socket.h>
-#include <unistd.h>
-
-#include <system_error>
-
 #include <fmt/core.h>
 #include <openssl/ssl.h>
 
 #include "base/codec.hpp"
 #include "net/openssl_use.hpp"
+#include "net/sockets.hpp"
 
 namespace strake::net {
 namespace {
 
 // How long the other end may leave the last data unacknowledged, or its window shut, after a close.
 // Before that the lease decides, since a slow relay may keep its window shut for minutes.
-constexpr unsigned stall_limit_ms = 30'000;
+constexpr std::chrono::seconds stall_limit(30);
 // Room for the headers and tags of one slice's records.
 constexpr std::size_t sealing_overhead = 256;
 // Enough for all but bulk frames.
@@ -24,14 +20,6 @@ constexpr std::size_t first_room = std::size_t{320} << 10;
 constexpr std::size_t room_growth = 8;
 constexpr int length_bits = 30;
 static_assert(limits::server_frame < 1U << length_bits);
-
-void limit_stall(int descriptor) {
-  setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &stall_limit_ms, sizeof stall_limit_ms);
-}
-
-ssize_t send_now(int descriptor, const char* from, std::size_t size) {
-  return send(descriptor, from, size, MSG_DONTWAIT | MSG_NOSIGNAL);
-}
 
 }  // namespace
 
@@ -44,11 +32,11 @@ struct Channel::Transport {
     Channel& channel = of(bio);
     BIO_clear_retry_flags(bio);
     if (!std::exchange(channel.has_read_, true)) {
-      const ssize_t size = recv(channel.descriptor_, to, room, MSG_DONTWAIT);
-      channel.drained_ = size < room;
-      channel.bytes_read_ += std::max<ssize_t>(size, 0);
-      if (size > 0) return static_cast<int>(size);
-      if (size == 0 || errno != EAGAIN) channel.read_error_ = size == 0 ? 0 : errno;
+      const sockets::Transfer got = sockets::receive(channel.descriptor_, to, room);
+      channel.drained_ = std::cmp_less(got.size, room);
+      channel.bytes_read_ += got.size;
+      if (got.size > 0) return static_cast<int>(got.size);
+      if (got.ended) channel.read_error_ = got.error;
     }
     BIO_set_retry_read(bio);
     return -1;
@@ -58,10 +46,11 @@ struct Channel::Transport {
     Channel& channel = of(bio);
     std::vector<char>& sealed = channel.sealed_;
     // If this fails, so will write_sealed().
-    const ssize_t sent =
-        channel.lone_record_ && sealed.empty() ? send_now(channel.descriptor_, from, size) : 0;
+    const std::size_t sent = channel.lone_record_ && sealed.empty()
+                                 ? sockets::send(channel.descriptor_, from, size).size
+                                 : 0;
     try {
-      sealed.insert(sealed.end(), from + std::max<ssize_t>(sent, 0), from + size);
+      sealed.insert(sealed.end(), from + sent, from + size);
     } catch (const std::bad_alloc&) {
       return -1;
     }
@@ -92,34 +81,22 @@ struct Channel::Transport {
 
 Channel::Channel(const TlsContext& tls, Socket socket)
     : socket_(std::move(socket)),
-      descriptor_(socket_.native_handle()),
+      descriptor_(static_cast<int>(socket_.native_handle())),
       tls_(tls.new_connection()),
       records_per_key_(tls.records_per_key) {
-  // These fail only on a socket that has died, which the first read reports.
-  const int on = 1;
-  setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  fcntl(descriptor_, F_SETFD, FD_CLOEXEC);
-
+  sockets::prepare(descriptor_);
   BIO* transport = Transport::attach(*this);
   SSL_set_bio(tls_.get(), transport, transport);
 }
 
 Channel::~Channel() {
-  if (withdrawn_ || socket_.is_open()) limit_stall(descriptor_);
-  if (withdrawn_) ::close(descriptor_);
+  if (withdrawn_ || socket_.is_open()) sockets::limit_stall(descriptor_, stall_limit);
+  if (withdrawn_) sockets::close(descriptor_);
 }
 
-void Channel::probe_silence(bool wanted) const {
-  const int on = static_cast<int>(wanted);
-  const int seconds = 1;
-  setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
-  setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPINTVL, &seconds, sizeof seconds);
-  setsockopt(descriptor_, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
-}
+void Channel::probe_silence(bool wanted) const { sockets::probe_silence(descriptor_, wanted); }
 
-void Channel::limit_unsent(int bytes) const {
-  setsockopt(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
-}
+void Channel::limit_unsent(int bytes) const { sockets::limit_unsent(descriptor_, bytes); }
 
 bool Channel::handshake() {
   const OpenSslUse use;
@@ -188,7 +165,7 @@ bool Channel::fill(std::span<std::byte> part) {
 void Channel::end_turn() {
   if (BIO_should_retry(SSL_get_rbio(tls_.get())) == 0) throw Disconnected(take_tls_error());
   if (read_error_ == 0) throw Disconnected("the other end closed it");
-  if (read_error_) throw Disconnected(std::generic_category().message(*read_error_));
+  if (read_error_) throw Disconnected(sockets::describe(*read_error_));
   has_read_ = false;
 }
 
@@ -214,12 +191,13 @@ std::uint32_t Channel::header_for(protocol::Frame::Kind kind, std::size_t size) 
 Channel::Flow Channel::write_sealed() {
   if (!can_send_) return Flow::idle;
   if (!sealed_.empty()) {
-    const ssize_t size = send_now(descriptor_, sealed_.data() + sent_, sealed_.size() - sent_);
-    if (size < 0 && errno != EAGAIN) {
+    const sockets::Transfer taken =
+        sockets::send(descriptor_, sealed_.data() + sent_, sealed_.size() - sent_);
+    if (taken.ended) {
       abandon_output();
       return Flow::idle;
     }
-    sent_ += std::max<ssize_t>(size, 0);
+    sent_ += taken.size;
     if (sent_ < sealed_.size()) return Flow::blocked;
     sealed_ = std::vector<char>();
     sent_ = 0;
@@ -272,7 +250,7 @@ void Channel::abandon_output() {
   if (!std::exchange(can_send_, false)) return;
   queued_.clear();
   backlog_ = 0;
-  shutdown(descriptor_, SHUT_RDWR);
+  sockets::shut_down(descriptor_);
 }
 
 void Channel::move_to(asio::io_context& context) {
@@ -284,12 +262,12 @@ void Channel::move_to(asio::io_context& context) {
 
 int Channel::withdraw() {
   withdrawn_ = true;
-  return socket_.release();
+  return static_cast<int>(socket_.release());
 }
 
 void Channel::close() {
   abandon_output();
-  if (socket_.is_open()) limit_stall(descriptor_);
+  if (socket_.is_open()) sockets::limit_stall(descriptor_, stall_limit);
   boost::system::error_code ignored;
   std::ignore = socket_.close(ignored);
 }

@@ -1,7 +1,5 @@
 #include "net/crypto.hpp"
 
-#include <unistd.h>
-
 #include <iterator>
 
 #include <openssl/crypto.h>
@@ -9,18 +7,11 @@
 #include <boost/algorithm/hex.hpp>
 #include <strake/errors.hpp>
 
-#include "base/check.hpp"
+#include "net/entropy.hpp"
 #include "net/openssl_use.hpp"
 #include "net/tls.hpp"
 
 namespace strake::net {
-namespace {
-
-void fill_at_random(void* to, std::size_t size) {
-  check(getentropy(to, size) == 0, "the system has a random generator");
-}
-
-}  // namespace
 
 bool is_hex(std::string_view text, std::size_t bytes) {
   return text.size() == 2 * bytes &&

@@ -1,12 +1,12 @@
 #include "net/openssl_use.hpp"
 
-#include <pthread.h>
-
 #include <mutex>
 #include <vector>
 
 #include <openssl/crypto.h>
 #include <strake/errors.hpp>
+
+#include "base/forks.hpp"
 
 namespace strake::net {
 namespace {
@@ -35,9 +35,12 @@ void before_clean_up() {
 OpenSslState::OpenSslState()
     : usable(OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1 &&
              OPENSSL_atexit(before_clean_up) == 1) {
+  // mingw-w64 sets a lock up at its first use, and fails if two threads make that together.
+  mutex->lock();
+  mutex->unlock();
   // In the child the mutex belongs to a thread of another process, which alone could unlock it.
-  pthread_atfork([] { openssl_state().mutex->lock(); }, [] { openssl_state().mutex->unlock(); },
-                 [] { std::construct_at(openssl_state().mutex); });
+  on_fork([] { openssl_state().mutex->lock(); }, [] { openssl_state().mutex->unlock(); },
+          [] { std::construct_at(openssl_state().mutex); });
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "api/c/handles.hpp"
 
-#include <pthread.h>
-
 #include <array>
 #include <bit>
 #include <thread>
@@ -11,6 +9,7 @@
 #include <strake/errors.hpp>
 
 #include "api/c/call.hpp"
+#include "base/forks.hpp"
 #include "base/mutex.hpp"
 
 namespace strake::c::handles {
@@ -75,9 +74,7 @@ class Table {
   }
 
  private:
-  Table() {
-    if (pthread_atfork(before_fork, after_fork, in_child) != 0) throw std::bad_alloc();
-  }
+  Table() { on_fork(before_fork, after_fork, in_child); }
 
   static void before_fork() STRAKE_THREAD_SAFETY(acquire_capability(get().mutex_)) {
     get().mutex_.lock();
