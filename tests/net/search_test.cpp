@@ -22,6 +22,14 @@ class SearchForAServer : public testing::Test, private Link {
   }
   void welcome(const std::string& address) { std::ignore = search.on_welcome(dialed.at(address)); }
 
+  void says(const std::string& address, const Lineage& lineage,
+            std::vector<std::string> members = {}) {
+    search.on_members(dialed.at(address), {std::move(members), {lineage}}, time);
+  }
+  bool passes_over(const std::string& address) {
+    return search.objection_to(dialed.at(address)).has_value();
+  }
+
   Time time;
   std::map<std::string, std::uint64_t> dialed;
   Search search{*this, {"a", "b", "c"}, std::nullopt};
@@ -78,29 +86,29 @@ TEST_F(SearchForAServer, IsDeniedByThePrimaryButNotByOneWrongKey) {
 }
 
 TEST_F(SearchForAServer, PassesOverAServerOfAnEarlierGenerationThanItsCluster) {
-  search.on_members(dialed.at("a"), {{"a", "b", "c"}, 7}, time);
+  says("a", Lineage::numbered(7), {"a", "b", "c"});
   welcome("a");
   search.give_up({Cause::unavailable, {}}, time);
   wait_for(100ms);
-  EXPECT_TRUE(search.is_superseded(dialed.at("a")));
+  EXPECT_TRUE(passes_over("a"));
   for (const std::uint64_t generation : {6, 7, 8}) {
-    search.on_members(dialed.at("a"), {{}, generation}, time);
-    search.on_members(dialed.at("b"), {{"a", "b", "c"}, generation}, time);
-    EXPECT_EQ(search.is_superseded(dialed.at("a")), generation < 7);
-    EXPECT_EQ(search.is_superseded(dialed.at("b")), generation < 7);
+    says("a", Lineage::numbered(generation));
+    says("b", Lineage::numbered(generation), {"a", "b", "c"});
+    EXPECT_EQ(passes_over("a"), generation < 7);
+    EXPECT_EQ(passes_over("b"), generation < 7);
   }
 }
 
 class SearchBesideARestore : public SearchForAServer {
  protected:
   void meet_cluster_and_lose_it() {
-    search.on_members(dialed.at("a"), {{"a", "b", "c"}, 7}, time);
+    says("a", Lineage::numbered(7), {"a", "b", "c"});
     welcome("a");
     search.give_up({Cause::unavailable, {}}, time);
     wait_for(100ms);
   }
   bool follows(std::uint64_t generation) {
-    search.on_members(dialed.at("a"), {{}, generation}, time);
+    says("a", Lineage::numbered(generation));
     const bool premature = search.is_premature(dialed.at("a"), time);
     wait_for(0ms);
     return !premature;
@@ -111,7 +119,7 @@ TEST_F(SearchBesideARestore, LA11StaysWithAClusterThatNamesAPrimary) {
   meet_cluster_and_lose_it();
   for (int second = 0; second < 4; ++second) {
     EXPECT_FALSE(follows(99));
-    search.on_members(dialed.at("b"), {{"a", "b", "c"}, 7}, time);
+    says("b", Lineage::numbered(7), {"a", "b", "c"});
     refuse("b", Cause::not_primary, "c");
     wait_for(1s);
   }
@@ -139,12 +147,29 @@ TEST_F(SearchBesideARestore, ME3CountsNoFailureFromBeforeThatAnswered) {
   EXPECT_TRUE(search.is_premature(dialed.at("a"), time));
 }
 
-TEST_F(SearchForAServer, IgnoresGenerationsUntilItKnowsOfACluster) {
-  search.on_members(dialed.at("a"), {{}, 7}, time);
+TEST_F(SearchForAServer, FollowsOnlyAGenerationThatListsTheOneThatItKnows) {
+  const Lineage first = Lineage().successor(0x50);
+  const Lineage known = first.successor(0x30);
+  EXPECT_FALSE(passes_over("a")) << "it knows of none yet";
+  says("a", known);
   welcome("a");
+  EXPECT_EQ(search.lineage().lineage, known);
   search.give_up({Cause::unavailable, {}}, time);
   wait_for(100ms);
-  EXPECT_FALSE(search.is_superseded(dialed.at("a")));
+
+  for (const Lineage& other : {Lineage(), first, first.successor(0x70)}) {
+    says("a", other);
+    EXPECT_TRUE(passes_over("a"));
+  }
+  EXPECT_THAT(search.objection_to(dialed.at("a")),
+              testing::Optional(testing::AllOf(
+                  testing::HasSubstr("serves generation 8000000000000070"),
+                  testing::HasSubstr("strake adopt DIR --current --replaces 8000000000000030"))));
+  for (const Lineage& other : {known, known.successor(0x10), known.successor(2).successor(1)}) {
+    says("a", other);
+    EXPECT_FALSE(passes_over("a"));
+    EXPECT_FALSE(search.is_premature(dialed.at("a"), time)) << "it knows of no cluster";
+  }
 }
 
 }  // namespace

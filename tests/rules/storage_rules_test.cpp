@@ -318,12 +318,12 @@ TEST_F(S5, AnOldDiskThatHasReusedTheCommitNumbersStopsToo) {
   server.stop(Crash::kill);
   start_server();
   const CommitNumber seen = server.store().newest().commit();
-  const protocol::Witness witness = core::HistorySigner("key", server.store()).attest(seen);
+  const protocol::Witness witness = core::HistorySigner(settings, server.store()).attest(seen);
 
   Store other(*old_disk, StoreOptions::tiny(), 1);
   ASSERT_LT(other.newest().commit(), seen);
-  EXPECT_EQ(core::HistorySigner("key", other).judge(witness, seen + 5),
-            core::HistorySigner::Finding::server_behind);
+  EXPECT_EQ(core::HistorySigner(settings, other).judge({.witness = witness}, seen + 5),
+            Currency::behind);
 }
 
 class S6 : public PatientStage {

@@ -47,7 +47,7 @@ TEST_F(Strangers, WithAMalformedHelloAreToldSo) {
 TEST_F(Strangers, MayNotSendALargeFrame) {
   RawClient stranger(server.url(), Stage::encrypted);
   stranger.begin_frame(Buffer::copy(bytes_of(std::string(1 << 20, 'x'))));
-  EXPECT_THAT(stranger.last_words(), Optional(is_failure(Cause::misuse, "the limit is 1024")));
+  EXPECT_THAT(stranger.last_words(), Optional(is_failure(Cause::misuse, "the limit is 9216")));
 }
 
 TEST_F(Strangers, OfAnotherVersionAreToldBothVersions) {

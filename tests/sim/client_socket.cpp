@@ -52,6 +52,7 @@ void ClientSocket::take(const Packet& packet) {
     return owner_.service().on_message(*session_, std::move(message));
   }
   const auto hello = decode<protocol::Hello>(frame);
+  if (const auto& members = owner_.members()) send(*members);
   session_ = owner_.service().on_open(shared_from_this(),
                                       peer_of(hello, connection_.route().name()), hello);
   respond();

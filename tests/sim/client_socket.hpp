@@ -19,6 +19,7 @@ class ClientSocket final : public serving::Transport,
     virtual ~Owner() = default;
     [[nodiscard]] virtual serving::Service& service() = 0;
     [[nodiscard]] virtual bool ended() const = 0;
+    [[nodiscard]] virtual const std::optional<protocol::Members>& members() = 0;
     [[nodiscard]] virtual LockChecker* lock_checker() = 0;  // It may have none.
     // Runs `body` on another thread, after the time that it takes to wake one.
     virtual void hand_over(Action body) = 0;

@@ -2,6 +2,7 @@
 
 #include "base/check.hpp"
 #include "base/steps.hpp"
+#include "core/sessions/proofs.hpp"
 #include "sim/lock_checker.hpp"
 #include "sim/wait_checker.hpp"
 
@@ -99,6 +100,9 @@ void ServerProcess::serve() {
   if (options_.checks_locks) {
     lock_checker_ = std::make_shared<LockChecker>();
     options_.core.inspect = std::bind_front(&ServerProcess::check_locks, this);
+  }
+  if (const core::Settings& core = options_.core; core.lineage.generation != 0) {
+    members_ = {.signed_lineage = core::sign_lineage(core.lineage, false, core.tls_key)};
   }
   service_.emplace(options_.core, *store_, static_cast<serving::Host&>(*this), nullptr);
   set_timer(now());

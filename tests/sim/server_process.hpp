@@ -19,7 +19,7 @@ class Follower {
 };
 
 struct ServerOptions {
-  core::Settings core{.signing_key = "simulated"};
+  core::Settings core{.signing_key = "simulated", .tls_key = std::string(64, '5')};
   StoreOptions store = StoreOptions::tiny();
   unsigned maintainers = 1;
   unsigned readers = 0;                   // For commits. If there are none, the maintainers read.
@@ -98,6 +98,7 @@ class ServerProcess : private serving::Host,
   }
   Time now() override { return machine_.now(); }
   serving::Service& service() override { return *service_; }
+  const std::optional<protocol::Members>& members() override { return members_; }
   LockChecker* lock_checker() override { return lock_checker_.get(); }
   void hand_over(Action body) override { later(latency(), std::move(body)); }
 
@@ -117,6 +118,7 @@ class ServerProcess : private serving::Host,
   Machine& machine_;
   ServerOptions options_;
   OnExit on_exit_;
+  std::optional<protocol::Members> members_;
   std::unique_ptr<Follower> follower_;
   std::shared_ptr<LockChecker> lock_checker_;
   std::optional<LogDriver> driver_;

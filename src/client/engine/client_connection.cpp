@@ -18,9 +18,10 @@ void Client::on_connected(Link::Attempt attempt) {
   if (!heeds(attempt)) return;
   search_.on_greeted(attempt, now());
   contain([&]() STRAKE_REQUIRES(client_mutex) {
-    link_->send(attempt, encode(protocol::Hello{
-                             protocol::version, settings_.account, settings_.secret,
-                             settings_.label, current_ ? current_->session.witness() : witness_}));
+    link_->send(attempt,
+                encode(protocol::Hello{
+                    protocol::version, settings_.account, settings_.secret, settings_.label,
+                    current_ ? current_->session.witness() : witness_, search_.lineage()}));
   });
 }
 
@@ -70,13 +71,11 @@ void Client::take(Link::Attempt attempt, protocol::ServerFrame frame) {
 
 void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
   if (is_session(attempt)) throw Malformed("a second welcome");
-  const auto pass_over = [&](const char* why) STRAKE_REQUIRES(client_mutex) {
+  const auto pass_over = [&](const std::string& why) STRAKE_REQUIRES(client_mutex) {
     end_attempt(attempt, {Cause::unavailable, why});
   };
   const bool discarded = left_histories_.contains(welcome.state.history);
-  if (search_.is_superseded(attempt)) {
-    return pass_over("it serves a folder from before the cluster was made, or last replaced");
-  }
+  if (const auto objection = search_.objection_to(attempt)) return pass_over(*objection);
   if (search_.is_premature(attempt, now())) {
     return pass_over("it serves a later history, but the cluster may still be serving");
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "model/lineage.hpp"
 #include "protocol/failure.hpp"
 
 namespace strake::protocol {
@@ -32,6 +33,14 @@ struct Witness {
   }
 };
 
+// A server's lineage, signed with the TLS key that all generations of a database share. Shown to a
+// server that it lists, it proves that the database has gone on elsewhere.
+struct SignedLineage {
+  Lineage lineage;
+  bool from_serving_quorum = false;  // As in Evidence. No client is given one that says so.
+  std::string signature;
+};
+
 // The client's first frame. Its first field is the version in every version.
 struct Hello {
   std::uint32_t protocol = version;
@@ -39,14 +48,19 @@ struct Hello {
   std::string secret;
   std::string label;
   std::optional<Witness> witness;
+  SignedLineage lineage{};  // Of the server that gave the witness.
 };
+
+// A Hello leaves out a lineage that lists more.
+inline constexpr std::size_t most_listed_generations = 1024;
+inline constexpr std::size_t most_hello_bytes = 1024 + sizeof(Generation) * most_listed_generations;
 
 // From a member of a cluster, before it answers a Hello and whenever the list changes. A single
 // server sends it, with no addresses, only if it has a generation.
 struct Members {
   std::vector<std::string> addresses;  // As HOST:PORT.
-  // Rises when a cluster is made or dissolved, and with each new history.
-  std::uint64_t generation = 0;
+  SignedLineage signed_lineage{};
+  bool in_serving_quorum = false;  // For a primary of another generation, which may have to stop.
 };
 
 // Opens a session, which lasts as long as the connection at most.

@@ -83,6 +83,8 @@ Trouble Follower::trouble() const {
                                                                     : trouble_;
 }
 
+bool Follower::primary_has_halted() const { return !parts_.peers[primary_].report.halted.empty(); }
+
 // A store that is short of room may say `later` for good.
 bool Follower::is_stuck(Time now) const {
   return now - 3 * parts_.settings.longest_stall >= waiting_since_ && taken_ < durable_.address;
@@ -130,7 +132,7 @@ Acceptance Follower::offer(const Buffer& group) {
   try {
     const bool sole =
         parts_.in_sync(parts_.name()) && parts_.configuration().in_sync.size() < full_cluster;
-    return log_.accept(group.bytes(), sole);
+    return log_.accept(group.bytes(), sole, /*may_cut=*/!primary_has_halted());
   } catch (const Malformed& error) {
     parts_.host.note(primary_ + " sent bad log: " + error.what());
     return {Acceptance::Result::gap};

@@ -29,6 +29,7 @@ class Follower {
   // Whether it lacks a record that is durable, and has long had no room for it.
   [[nodiscard]] bool is_stuck(Time now) const;
   [[nodiscard]] Trouble trouble() const;
+  [[nodiscard]] bool primary_has_halted() const;
 
  private:
   void restart();

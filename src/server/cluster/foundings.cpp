@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "base/check.hpp"
+#include "cluster/witnesses.hpp"
 
 namespace strake::cluster {
 namespace {
@@ -35,6 +36,7 @@ bool are_behind_archive(const std::vector<const Report*>& reports) {
 }
 
 bool may_found(const std::vector<const Report*>& reports, bool vouched) {
+  if (unmet_witness(reports) != nullptr) return false;
   Stage stage = Stage::alone;
   int doubts = 0;
   for (const Report* report : reports) {

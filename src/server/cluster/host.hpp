@@ -54,6 +54,8 @@ class Host {
   // and calls Member::on_leases_returned() once all have gone. That only saves waiting for their
   // read leases to run out.
   virtual void stop_serving(const std::optional<Address>& successor) = 0;
+  // A serving quorum of another generation outranks this folder. Marks it, and stops the server.
+  virtual void give_way_to(const Evidence& quorum) = 0;
 };
 
 }  // namespace strake::cluster

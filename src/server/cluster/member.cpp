@@ -16,6 +16,10 @@ Member::~Member() = default;
 
 bool Member::may_serve(Time now) const { return state_->gate.is_open(now); }
 
+bool Member::needs_a_standby() const { return state_->gate.needs_a_standby(); }
+
+bool Member::in_serving_quorum(Time now) const { return state_->in_serving_quorum(now); }
+
 void Member::on_message(const Name& from, Message message, Time now) {
   State& state = *state_;
   if (from == state.parts.name()) return;
@@ -53,6 +57,7 @@ void Member::on_unchecked_copy() { state_->keeper.on_unchecked_copy(); }
 
 void Member::on_opened(Store& store, Time now) {
   state_->on_opened(store);
+  state_->judge_witnesses(now);
   state_->advance(now);
 }
 
@@ -98,6 +103,15 @@ void Member::on_disk_trouble(Trouble trouble, Time now) {
 void Member::on_lost_commit(const std::string& reason, Time now) {
   if (state_->leadership) state_->halt(reason, now);
   state_->advance(now);
+}
+
+void Member::on_witness(const Evidence& evidence, Time now) {
+  State& state = *state_;
+  if (!evidence.from_serving_quorum) return state.take_witness(evidence, now);
+  const CopyState own{.lineage = state.parts.settings.lineage,
+                      .history = state.parts.membership.history,
+                      .is_serving_quorum = state.in_serving_quorum(now)};
+  if (judge_copy(own, evidence) == Currency::replaced) state.parts.host.give_way_to(evidence);
 }
 
 void Member::on_archive_read(bool is_ahead, Time now) {
@@ -155,6 +169,14 @@ Member::Refusal Member::vouch(Time now) {
     return "the archive has changes that no running member has. Bring another member back, or see "
            "`strake restore`";
   }
+  if (const Evidence* unmet = unmet_witness(heard)) {
+    if (std::ranges::count(heard, Role::recovering, &Report::role) > 0)
+      return std::string(another_recovers);
+    return fmt::format("{}. The cluster is waiting for another member, or for {}", describe(*unmet),
+                       way_past(*unmet));
+  }
+  if (parts.membership.stage != Stage::alone && now < state.started + parts.settings.clients_return)
+    return std::string(awaits_clients);
   state.foundings.vouch();
   state.advance(now);
   return std::nullopt;

@@ -11,8 +11,8 @@ namespace strake::cluster {
 
 // One server's part in a cluster, for as long as its process lives: events in, effects out. It has
 // no I/O, clock or thread of its own, and no call waits for the disk. Call it from one thread at a
-// time, except may_serve(). Each `now` is read after its event has happened, and never falls.
-// Destroy it once its jobs and the store's threads have stopped, and before the store.
+// time, except where a call says otherwise. Each `now` is read after its event has happened, and
+// never falls. Destroy it once its jobs and the store's threads have stopped, and before the store.
 class Member {
  public:
   // Why a command was not carried out, in words for an operator.
@@ -26,6 +26,10 @@ class Member {
   // Whether a client's Hello or message, which has arrived by `now`, may be acted on. If not, hold
   // it until Host::resume_serving() or Host::stop_serving(). From any thread, with no lock.
   [[nodiscard]] bool may_serve(Time now) const;
+  // Whether a standby has to confirm that. Likewise from any thread.
+  [[nodiscard]] bool needs_a_standby() const;
+  // Whether it is such a primary, or hears one.
+  [[nodiscard]] bool in_serving_quorum(Time now) const;
 
   // `from` is as the link has authenticated it.
   void on_message(const Name& from, Message message, Time now);
@@ -52,6 +56,9 @@ class Member {
   // A Hello, for which may_serve() has said yes, shows a commit that this primary lacks. Nobody
   // serves that log again.
   void on_lost_commit(const std::string& reason, Time now);
+  // What a client or another generation's primary has shown, which the service has not judged. It
+  // is authentic, and is either a position with this member's own lineage, or a list by itself.
+  void on_witness(const Evidence& evidence, Time now);
   // Whether the archive has a confirmed change that outline() lacks. That outweighs vouch().
   void on_archive_read(bool is_ahead, Time now);
 
@@ -69,6 +76,8 @@ class Member {
   // The ends of its refusals that may pass.
   static constexpr std::string_view another_recovers =
       "a member that may have more is still recovering";
+  static constexpr std::string_view awaits_clients =
+      "it has only just started, and a client may yet show a later commit";
   static constexpr std::string_view hears_nobody =
       "hears no other member, and one is never enough. Start another, or see `strake cluster "
       "force`";

@@ -17,6 +17,7 @@ Member::State::State(const Settings& settings, Membership membership, Disk& disk
       election(parts, now),
       foundings(parts, election, std::bind_front(&State::forget_register, this)),
       gate(parts, now),
+      started(now),
       next_heartbeat(now) {}
 
 void Member::State::advance(Time now) {
@@ -70,6 +71,7 @@ void Member::State::heartbeat(Time now) {
     }
   }
   keeper.heartbeat(now);
+  if (witnesses.unmet()) judge_witnesses(now);
   const Report self = report(now);
   announce(self, now);
 
@@ -118,6 +120,7 @@ Report Member::State::report(Time now) const {
   if (self.role == Role::standby) {
     self.room = watch.room();
     self.behind_archive = behind_archive;
+    self.unmet = witnesses.unmet();
     self.data_bytes = watch.data_bytes();
     add(watch.trouble(now));
     add(disk_trouble);
@@ -142,6 +145,29 @@ void Member::State::announce(Report self, Time now) {
     self.your_durable = parts.peers[member.name].durable;
     if (member.name != parts.name()) parts.host.send(member.name, self);
   }
+}
+
+// Witnesses
+
+bool Member::State::in_serving_quorum(Time now) const {
+  return parts.configuration().in_sync.size() > 1 &&
+         (gate.serves(now) || !parts.others(now, &Report::serving).empty());
+}
+
+void Member::State::take_witness(const Evidence& evidence, Time now) {
+  const std::uint64_t history = evidence.position.history;
+  if (history != 0 && history != parts.membership.history) return;
+  if (witnesses.add(evidence)) judge_witnesses(now);
+}
+
+void Member::State::judge_witnesses(Time now) {
+  if (keeper.open() == nullptr) return;
+  LogOutline outline = log().outline();
+  witnesses.judge({.lineage = parts.settings.lineage,
+                   .history = keeper.open()->store.history(),
+                   .epochs = std::move(outline.epochs),
+                   .commit = outline.commit,
+                   .is_serving_quorum = in_serving_quorum(now)});
 }
 
 // Its file, and the register
@@ -261,7 +287,7 @@ void Member::State::note_work(Time now) { watch.note_work(log().has_work(), now)
 
 // What would free a full disk may lie behind log that does not fit. Only a copy then reaches it.
 bool Member::State::needs_copy(Time now) const {
-  if (!follower) return false;
+  if (!follower || follower->primary_has_halted()) return false;
   if (follower->needs_copy()) return true;
   const auto has_far_less = [&](const Report& it) {
     return it.trusted && it.in_sync && has_open_store(it.role) &&
@@ -388,6 +414,7 @@ void Member::State::on_report(const Name& from, const Report& report, Time now) 
   if (parts.is_member(from) && (parts.saved.stage != Stage::alone || !counts)) {
     parts.peers.on_heard(from, now);
     parts.peers.on_report(from, report);
+    if (report.unmet && !report.unmet->from_serving_quorum) take_witness(*report.unmet, now);
     if (report.revision != 0) std::ignore = heeds(from, report.term, now);
   }
   advance(now);

@@ -5,6 +5,7 @@
 #include "cluster/leadership.hpp"
 #include "cluster/member.hpp"
 #include "cluster/service_gate.hpp"
+#include "cluster/witnesses.hpp"
 
 namespace strake::cluster {
 
@@ -17,6 +18,7 @@ namespace strake::cluster {
 // 3. It follows, leads or takes a copy, never two at once. After leading, it reopens its store.
 // 4. Its disk records the founding, and that it has met another member, before it begins to follow
 //    one or adds one to the in-sync set.
+// 5. It gives up none of its log for a primary that has halted, since that may be what was lost.
 struct Member::State {
   State(const Settings& settings, Membership membership, Disk& disk, Host& host,
         Register& the_register, Time now);
@@ -26,6 +28,9 @@ struct Member::State {
   void heartbeat(Time now);
   [[nodiscard]] Report report(Time now) const;
   void announce(Report self, Time now);
+  [[nodiscard]] bool in_serving_quorum(Time now) const;
+  void take_witness(const Evidence& evidence, Time now);
+  void judge_witnesses(Time now);
 
   void on_register(const Registered& registered, Time now);
   void on_opened(Store& store);
@@ -58,6 +63,7 @@ struct Member::State {
   Election election;
   Foundings foundings;
   ServiceGate gate;
+  Witnesses witnesses;
   bool trusted = false;
   bool unreachable = false;
   Trouble disk_trouble = Trouble::none;
@@ -69,6 +75,7 @@ struct Member::State {
   Name heir;                      // While its clients are warned of a switchover.
   std::optional<Name> successor;  // Once it has stopped serving.
 
+  const Time started;
   Time next_heartbeat;
   Time woken = Time::min();
 

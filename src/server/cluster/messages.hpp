@@ -4,6 +4,7 @@
 #include "base/buffer.hpp"
 #include "cluster/status.hpp"
 #include "model/limits.hpp"
+#include "model/lineage.hpp"
 #include "store/pages/page_version.hpp"
 #include "store/replica/store_copy.hpp"
 #include "store/space/space.hpp"
@@ -63,6 +64,7 @@ struct Report {
   std::uint64_t durable = 0;         // The address up to which it has forced log that is never cut.
   std::uint64_t your_durable = 0;    // The most that the receiver has said of that.
   bool behind_archive = false;       // That has a confirmed change which its log lacks.
+  std::optional<Evidence> unmet{};   // A client's witness, for which its folder is not current.
   std::string halted;                // Why nobody may serve its log.
   std::uint64_t needs_log_from = 0;  // Even if it were to restart. Zero if it does not know.
   Duration force_time{};             // What its disk takes at best, lately. Zero if unknown.

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "cluster/foundings.hpp"
+#include "cluster/witnesses.hpp"
 
 namespace strake::cluster {
 namespace {
@@ -47,6 +48,10 @@ std::string founding_obstacle(const Status& status, const Heard& heard) {
   if (are_behind_archive(heard)) {
     if (!recovering.empty()) return text + recovering.front() + " to recover";
     return text + "`strake restore`, since the archive has changes that no running member has";
+  }
+  if (const Evidence* unmet = unmet_witness(heard)) {
+    if (!recovering.empty()) return text + recovering.front() + " to recover";
+    return fmt::format("{}{}; {}", text, way_past(*unmet), describe(*unmet));
   }
   text += force_advice(heard);
   return doubts.empty() ? text : fmt::format("{}. In doubt: {}", text, fmt::join(doubts, ", "));

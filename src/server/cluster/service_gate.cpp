@@ -24,6 +24,7 @@ void ServiceGate::advance(bool leading, Time lease_end, Time now) {
   const bool begins = role_ == Role::opening && leading && now >= due_ && now < lease_end;
   if (begins) role_ = Role::primary;
   if (role_ != Role::primary) return;
+  needs_a_standby_ = !parts_.alone();
   open_until_ = lease_end;
   if (begins) {
     parts_.host.note(fmt::format("serving as the primary of term {}", parts_.term.number));

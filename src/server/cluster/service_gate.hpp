@@ -19,6 +19,9 @@ class ServiceGate {
   // From any thread.
   [[nodiscard]] bool is_open(Time now) const;
 
+  // Whether a standby has to confirm the lease under which it last served. From any thread.
+  [[nodiscard]] bool needs_a_standby() const { return needs_a_standby_; }
+
   // An earlier primary's lease may rest on something that happened at this time.
   void on_answered(Time at) { quiet_since_ = std::max(quiet_since_, at); }
   // This member has begun to lead. It need not wait if `leases_ended`.
@@ -42,6 +45,7 @@ class ServiceGate {
   Role role_ = Role::standby;
   Time due_ = never;
   std::atomic<Time> open_until_ = Time::min();
+  std::atomic<bool> needs_a_standby_ = false;
   mutable std::atomic<bool> refused_ = false;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 #include "base/time.hpp"
 #include "model/limits.hpp"
+#include "model/lineage.hpp"
 
 namespace strake::cluster {
 
@@ -29,12 +30,17 @@ struct Settings {
   // A disk is slow if its quickest forces take this long, and ten times as long as another's.
   Duration slow_force = 20ms;
 
+  // Every waiting client has called within this time of a start. No vouch is taken sooner.
+  Duration clients_return = 2s;
+
   Duration copy_silence = 3s;  // Then a copy is given up.
   Duration copy_retry = 1s;
 
   std::uint64_t window_bytes = 16 * limits::mib;  // Sent to a member and not yet taken.
   std::uint64_t piece_bytes = limits::mib;        // One read of old log, or of a file to copy.
   std::uint64_t recent_bytes = 64 * limits::mib;  // Of log in memory, for a standby that is late.
+
+  Lineage lineage{};  // The folder's.
 
   // Long enough for `span` to have passed on any other clock.
   [[nodiscard]] static Duration with_margin(Duration span) { return span + span / 20; }

@@ -11,6 +11,7 @@
 #include "base/probe.hpp"
 #include "core/dispatch.hpp"
 #include "core/runner.hpp"
+#include "core/sessions/proofs.hpp"
 #include "core/sessions/shares.hpp"
 #include "core/status.hpp"
 
@@ -66,16 +67,21 @@ struct Core::State : Parts {
                      fmt::format("a label may be {} bytes long", limits::label)};
     }
     if (!hello.witness) return std::nullopt;
-    const HistorySigner::Finding finding = publisher.judge(*hello.witness);
-    if (finding == HistorySigner::Finding::consistent) return std::nullopt;
-    if (finding == HistorySigner::Finding::forged)
-      return Failure{Cause::denied, "the client's record of this server is forged"};
+    const std::optional<Currency> verdict = publisher.judge(hello);
+    if (!verdict) return Failure{Cause::denied, "the client's record of this server is forged"};
+    // A client passes over an unrelated server by itself.
+    if (verdict == Currency::current || verdict == Currency::unrelated) return std::nullopt;
     probe<"old disk found out">();
     halted = true;
-    halt = fmt::format(
-        "a client has seen commit {} of epoch {:016x}, which this database lacks: it is on an "
-        "old disk. Serve the current one, or restore a backup to start a new history",
-        hello.witness->commit, hello.witness->commit_epoch);
+    replaced = verdict == Currency::replaced;
+    const protocol::SignedLineage& seen = hello.lineage;
+    halt = replaced
+               ? why_replaced(settings.lineage, {seen.lineage, {}, seen.from_serving_quorum})
+               : fmt::format(
+                     "a client has seen commit {} of epoch {:016x}, which this database lacks: it "
+                     "is on an "
+                     "old disk. Serve the current one, or restore a backup to start a new history",
+                     hello.witness->commit, hello.witness->commit_epoch);
     expel_if([](const Session& /*any*/) { return true; }, old_disk(), now);
     return old_disk();
   }
@@ -327,6 +333,7 @@ struct Core::State : Parts {
   Time next_report;
   Time next_census;
   bool halted = false;
+  bool replaced = false;
   std::optional<std::string> halt;  // Until the host is told.
   std::vector<Ousted> ousted;       // Likewise.
   std::deque<SessionId> departed;
@@ -441,6 +448,7 @@ Core::Effects Core::take_effects() {
   return {.woken = core.sessions.take_woken(),
           .flush = core.committer.take_appended(),
           .halt = std::exchange(core.halt, std::nullopt),
+          .replaced = core.replaced,
           .timer = core.next_timer(),
           .slow_commit = core.committer.take_slow_commit(),
           .ousted = std::exchange(core.ousted, {}),

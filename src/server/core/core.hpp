@@ -35,6 +35,7 @@ class Core {
     bool flush = false;  // The log has records to force.
     // The core answers nobody from now on, and the server must exit with this reason.
     std::optional<std::string> halt;
+    bool replaced = false;                   // That is because its generation has been.
     Time timer = never;                      // When on_timer() is next due.
     std::optional<std::string> slow_commit;  // A line for the log.
     std::vector<Ousted> ousted;              // Likewise.

@@ -1,5 +1,6 @@
 #pragma once
 #include "model/lineage.hpp"
+#include "store/disk/directory.hpp"
 #include "store/replica/log_outline.hpp"
 #include "store/store.hpp"
 

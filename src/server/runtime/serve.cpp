@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <boost/asio/ip/host_name.hpp>
 
+#include "core/sessions/proofs.hpp"
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "folder/inherited_accounts.hpp"
@@ -77,9 +78,12 @@ StoreOptions fitted(StoreOptions options) {
   return options;
 }
 
-core::Settings core_settings(const Keys& keys, const StoreOptions& options) {
+core::Settings core_settings(const Keys& keys, const Lineage& lineage,
+                             const StoreOptions& options) {
   return core::with_room_for_commits(
       {.signing_key = keys.signing,
+       .tls_key = keys.tls,
+       .lineage = lineage,
        .session_pool = pool_bytes(options),
        .tracked_runs = std::min(core::Settings().tracked_runs, pool_bytes(options) / 64),
        .waiting_image_bytes = options.memory_bytes / 16},
@@ -91,10 +95,10 @@ namespace {
 // Every thread but the listener's, started and stopped in a safe order.
 class Engine {
  public:
-  Engine(const Folder& folder, Store& store, const StoreOptions& options, std::size_t workers,
-         ServerHealth& server_health, Alarm& alarm)
+  Engine(const Folder& folder, const Lineage& lineage, Store& store, const StoreOptions& options,
+         std::size_t workers, ServerHealth& server_health, Alarm& alarm)
       : workers_(workers, alarm),
-        host_(core_settings(folder.keys(), options), pool_bytes(options), store,
+        host_(core_settings(folder.keys(), lineage, options), pool_bytes(options), store,
               {workers_, flush_wanted_, server_health, alarm}),
         store_threads_(store, flush_wanted_, std::bind_front(&ServiceHost::on_forced, &host_),
                        server_health, alarm) {}
@@ -192,7 +196,9 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();
     mark_what_archive_lacks(server_health.archive(), options.archive, folder, store);
-    Engine engine(folder, store, options.store, workers_within(file_limit), server_health, alarm);
+    const Lineage lineage = lineage_of(folder.directory());
+    Engine engine(folder, lineage, store, options.store, workers_within(file_limit), server_health,
+                  alarm);
     AccountService account_service(folder, store, std::move(accounts), engine.host(), server_health,
                                    alarm);
     const Monitor monitor(options.metrics,
@@ -202,8 +208,8 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
     signals.emplace(stop);
     const std::size_t capacity = connections_within(file_limit);
     Routing::State route{.host = &engine.host(), .account_service = &account_service};
-    if (const std::uint64_t generation = generation_of(folder.directory()); generation != 0) {
-      route.members = protocol::Members{.generation = generation};
+    if (lineage.generation != 0) {
+      route.members = {.signed_lineage = core::sign_lineage(lineage, false, folder.keys().tls)};
     }
     Routing routing(std::move(route));
     Listener listener(context, std::move(acceptor), folder, capacity, routing);

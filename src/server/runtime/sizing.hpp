@@ -12,6 +12,7 @@ namespace strake::server {
 [[nodiscard]] std::size_t workers_within(std::size_t file_limit);
 [[nodiscard]] std::size_t pool_bytes(const StoreOptions& options);
 [[nodiscard]] StoreOptions fitted(StoreOptions options);
-[[nodiscard]] core::Settings core_settings(const Keys& keys, const StoreOptions& options);
+[[nodiscard]] core::Settings core_settings(const Keys& keys, const Lineage& lineage,
+                                           const StoreOptions& options);
 
 }  // namespace strake::server

@@ -144,7 +144,7 @@ void CoreGate::end_visit(Visit& visit) {
 void CoreGate::carry_out(const Visit& visit) {
   const core::Core::Effects& effects = visit.effects;
   if (visit.timer) host_.set_timer(*visit.timer);
-  if (effects.halt) host_.halt(*effects.halt);
+  if (effects.halt) effects.replaced ? host_.on_replaced(*effects.halt) : host_.halt(*effects.halt);
   for (const auto& [peer, reason] : effects.ousted) host_.note_ousted(peer, reason);
   if (effects.flush) host_.flush();
   for (const Parked& parked : visit.run) {

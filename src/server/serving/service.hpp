@@ -69,6 +69,8 @@ class Host {
   virtual void flush() = 0;
   // A client has seen a commit that the store lacks, and the service answers nobody from now on.
   virtual void halt(const std::string& reason) = 0;
+  // Likewise, but the database has gone on in another generation.
+  virtual void on_replaced(const std::string& reason) { halt(reason); }
   // on_timer() is wanted by `due`, if that is sooner than it was going to be.
   virtual void set_timer(Time due) = 0;
   // Runs it on another thread. Before the service is destroyed, the host waits for the jobs that

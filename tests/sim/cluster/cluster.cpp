@@ -78,6 +78,7 @@ void Cluster::join(Node& joiner, const cluster::Name& replaced) {
 
 void Cluster::force(Node& survivor) {
   Store::adopt(survivor.disk(), ++history);
+  survivor.lineage = lineage = survivor.lineage.successor(history);
   init(survivor);
 }
 

@@ -35,6 +35,7 @@ class Cluster {
   ServerOptions options;  // Both are for the next start.
   cluster::Settings settings;
   std::uint64_t history = 1;
+  Lineage lineage;
   Etcd etcd{scheduler};
   Wires wires;
   Referee referee{scheduler, options.core.read_lease};

@@ -1,6 +1,8 @@
 #include "sim/cluster/member_process.hpp"
 
 #include "base/check.hpp"
+#include "base/codec.hpp"
+#include "core/sessions/proofs.hpp"
 #include "sim/cluster/cluster.hpp"
 
 namespace strake::sim {
@@ -21,6 +23,8 @@ MemberProcess::MemberProcess(Node& node)
       options_(node.cluster.options),
       posted_(scheduler_) {
   options_.core.old_leases_ended = true;
+  options_.core.lineage = node.lineage;
+  options_.core.is_serving_quorum = [this] { return member_->needs_a_standby(); };
 }
 
 Machine& MemberProcess::machine() { return node_.machine; }
@@ -36,6 +40,7 @@ void MemberProcess::start() {
                 Etcd::Client::Listener{relay(&Member::on_voter), relay(&Member::on_register)});
   cluster::Settings settings = node_.cluster.settings;
   settings.read_lease = options_.core.read_lease;
+  settings.lineage = node_.lineage;
   member_.emplace(settings, node_.membership, node_.disk(), static_cast<cluster::Host&>(*this),
                   *etcd_, machine().now());
   thread([this] { run(); });
@@ -218,12 +223,35 @@ void MemberProcess::accept(Connection& connection, int tries_left) {
       });
     }
     const std::string address = primary == status.members.end() ? "" : primary->address.for_clients;
-    connection.receivers[to_server] = [address](Connection& from, const Packet& /*hello*/) {
+    connection.receivers[to_server] = [self = shared_from_this(), address](Connection& from,
+                                                                           const Packet& hello) {
+      if (hello.kind == Packet::Kind::frame)
+        self->hear(decode<protocol::Hello>(hello.frame.bytes()));
       dismiss(from, protocol::Cause::not_primary, address);
       from.send(to_client, {Packet::Kind::close});
     };
     connection.send(to_client, {Packet::Kind::open});
   });
+}
+
+// Every account is accepted.
+void MemberProcess::hear(const protocol::Hello& hello) {
+  const core::Settings& own = options_.core;
+  const auto show = [this](const Evidence& evidence) {
+    post([evidence](Member& member, Time now) { member.on_witness(evidence, now); });
+  };
+  if (const auto seen = core::position_in(hello, own.lineage, own.signing_key)) show(*seen);
+  const auto list = core::list_in(hello, own.lineage);
+  if (list && core::is_authentic(hello.lineage, own.tls_key)) show(*list);
+}
+
+void MemberProcess::give_way_to(const Evidence& quorum) {
+  on_replaced(core::why_replaced(node_.lineage, quorum));
+}
+
+void MemberProcess::on_replaced(const std::string& reason) {
+  node_.why_replaced = reason;
+  end(reason, true);
 }
 
 bool MemberProcess::may_serve() { return member_->may_serve(machine().now()); }

@@ -44,6 +44,7 @@ class MemberProcess final : public cluster::Host,
   void on_opened(Store& store);
   void on_no_store(const std::exception_ptr& error);
   void on_leases_returned(Time last_lost);
+  void on_replaced(const std::string& reason);
 
  private:
   std::uint64_t random() override;
@@ -63,7 +64,9 @@ class MemberProcess final : public cluster::Host,
   void resume_serving() override { store_->admit(); }
   void warn_clients(const cluster::Address& heir) override;
   void stop_serving(const std::optional<cluster::Address>& successor) override;
+  void give_way_to(const Evidence& quorum) override;
 
+  void hear(const protocol::Hello& hello);
   void thread(Action body);
   void run();
 

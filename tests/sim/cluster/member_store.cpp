@@ -37,6 +37,8 @@ void MemberStore::halt(const std::string& reason) {
   owner_.post([reason](Member& member, Time now) { member.on_lost_commit(reason, now); });
 }
 
+void MemberStore::on_replaced(const std::string& reason) { owner_.on_replaced(reason); }
+
 void MemberStore::start_serving() {
   const auto begin = [this] {
     start_follower();

@@ -40,6 +40,7 @@ class MemberStore final : public ServerProcess {
   void recover(Disk& disk) override;
   void publish(Forced forced) override;
   void halt(const std::string& reason) override;
+  void on_replaced(const std::string& reason) override;
   void admit(Client& client);
   // Notes a Goodbye, or a close without one.
   void note_departure(Client& client, const Packet& packet);

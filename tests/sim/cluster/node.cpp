@@ -51,7 +51,7 @@ void Node::accept(Connection& connection) {
 }
 
 DiskImage Node::image() const {
-  DiskImage copy{disk_->clone(), membership};
+  DiskImage copy{disk_->clone(), membership, lineage};
   copy.disk->crash();
   return copy;
 }
@@ -66,6 +66,8 @@ void Node::replace_disk(DiskImage image) {
     if (!running()) throw Killed{};
   };
   membership = std::move(image.membership);
+  lineage = std::move(image.lineage);
+  why_replaced.clear();
   sound = false;
 }
 
@@ -76,7 +78,8 @@ void Node::empty_disk() {
                 {.history = cluster.history,
                  .name = name,
                  .members = current.members,
-                 .doubt = was_member ? "its folder was empty" : ""}});
+                 .doubt = was_member ? "its folder was empty" : ""},
+                cluster.lineage});
 }
 
 bool Node::on_disk_operation(const SimDisk::Operation& operation) {
@@ -115,8 +118,10 @@ std::optional<std::string> Node::switch_over(const cluster::Name& successor) {
 
 std::optional<std::string> Node::vouch() {
   std::optional<std::string> refusal;
-  call([&](cluster::Member& member, Time now) { refusal = member.vouch(now); });
-  return refusal;
+  for (;; cluster.scheduler.sleep(20ms)) {  // As the command does.
+    call([&](cluster::Member& member, Time now) { refusal = member.vouch(now); });
+    if (refusal != cluster::Member::awaits_clients || !running()) return refusal;
+  }
 }
 
 }  // namespace strake::sim

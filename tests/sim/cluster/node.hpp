@@ -10,6 +10,7 @@ class Cluster;
 struct DiskImage {
   std::unique_ptr<SimDisk> disk;
   cluster::Membership membership;
+  Lineage lineage{};
 };
 
 // One machine of a cluster: a disk, at first empty, and one process after another.
@@ -51,7 +52,9 @@ class Node {
   Duration slowest_disk_operation = 50us;
   std::function<bool(const SimDisk::Operation&)> before_disk;  // As in Server.
   cluster::Membership membership;                              // As on its disk.
-  bool sound = false;  // It has been trusted, with no doubt saved, since it got this disk.
+  Lineage lineage;                                             // Likewise.
+  std::string why_replaced;  // If a process has stopped for that reason, on this disk.
+  bool sound = false;        // It has been trusted, with no doubt saved, since it got this disk.
   std::vector<std::string> notes;
 
  private:

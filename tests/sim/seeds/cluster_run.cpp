@@ -111,7 +111,56 @@ class ClusterRun {
     if (cluster_.whole()) cluster_.primary()->stop(Crash::kill);
     worker.edit();
     worker.audit(history::ids_in(crew_.history()));
-    if (vault_) vault_->audit();
+    if (vault_) return vault_->audit();
+    if (scheduler_.dice().percent(25)) vouch_for_an_old_disk(worker);
+    if (scheduler_.dice().percent(25)) force_a_member(database);
+  }
+
+  void start_all() {
+    for (Node& node : members_) {
+      if (!node.running()) node.start();
+    }
+    await_whole();
+  }
+
+  // One standby misses the auditor's commit, and the other's disk goes back to before it.
+  void vouch_for_an_old_disk(history::Worker& worker) {
+    start_all();
+    if (!cluster_.whole()) return;
+    std::vector<Node*> standbys;
+    for (Node& node : members_) {
+      if (&node != cluster_.primary()) standbys.push_back(&node);
+    }
+    DiskImage old = standbys[0]->image();
+    standbys[1]->stop(Crash::kill);
+    worker.edit();
+    for (Node& node : members_) node.stop(Crash::kill);
+    standbys[0]->replace_disk(std::move(old));
+    for (Node* node : standbys) node->start();
+    const auto serves = [&] { return cluster_.primary() != nullptr; };
+    for (int tries = 0; tries < 10 && !serves(); ++tries) {
+      for (Node* node : standbys) std::ignore = node->vouch();
+      scheduler_.wait_until(serves, scheduler_.dice().scale(10ms, 2s));
+    }
+    if (serves()) complain("two members serve without the commit of a waiting client");
+    start_all();
+    worker.audit(history::ids_in(crew_.history()));
+  }
+
+  // The auditor follows it. A quorum of the earlier generation then outranks it.
+  void force_a_member(Database& database) {
+    start_all();
+    Node* const survivor = cluster_.primary();
+    if (survivor == nullptr) return;
+    for (Node& node : members_) node.stop(Crash::kill);
+    const Lineage earlier = cluster_.lineage;
+    cluster_.force(*survivor);
+    std::ignore = database.status_json();
+    if (database.counters().restores != 1) complain("a client does not follow a forced member");
+    survivor->call([&](cluster::Member& member, Time now) {
+      member.on_witness({earlier, {}, /*from_serving_quorum=*/true}, now);
+    });
+    if (survivor->running()) complain("a forced member serves beside a quorum");
   }
 
   Plan plan_;
@@ -119,6 +168,8 @@ class ClusterRun {
   Scheduler& scheduler_ = world_.scheduler();
   Crew crew_{world_, plan_};
   Cluster cluster_;
+  const std::ranges::take_view<std::ranges::ref_view<std::deque<Node>>> members_{
+      cluster_.nodes, cluster::full_cluster};
   Workstation& auditor_ = world_.add_workstation("auditor");
   ClusterSaboteur saboteur_{cluster_, crew_, plan_};
   std::optional<Vault> vault_;

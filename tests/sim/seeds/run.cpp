@@ -98,8 +98,11 @@ class Run {
   // The auditor keeps its connection, and with it all that it has cached or been given.
   void start_on_adopted_disk(Database& database) {
     server_.stop(Crash::kill);
+    const auto replaced_disk = server_.disk().clone();
     server_.replace_disk(std::move(old_disk_));
-    Store::adopt(server_.disk(), world_.scheduler().dice().next());
+    const std::uint64_t adoption = world_.scheduler().dice().next();
+    Store::adopt(server_.disk(), adoption);
+    server_.options.core.lineage = Lineage().successor(adoption);
     server_.start();
     world_.scheduler().sleep(plan_.server.core.read_lease);
     history::History discarded = std::exchange(crew_.history(), {});
@@ -112,6 +115,26 @@ class Run {
         history::check_succession(before_old_disk_, discarded, crew_.history());
     crew_.history() = std::move(discarded);
     for (const auto& breach : report.breaches) complain("after an adoption, " + breach.explanation);
+    expect_no_answer(database, *replaced_disk, Lineage().successor(~adoption), /*stops=*/false);
+    expect_no_answer(database, *replaced_disk, Lineage(), /*stops=*/true);
+  }
+
+  // From a generation that does not list the auditor's. It stops if the auditor's lists it.
+  void expect_no_answer(Database& database, SimDisk& disk, const Lineage& lineage, bool stops) {
+    server_.stop(Crash::kill);
+    server_.replace_disk(disk.clone());
+    server_.options.core.lineage = lineage;
+    server_.start();
+    const std::size_t exits = server_.exits.size();
+    try {
+      std::ignore = database.status_json();
+      complain("a client followed a generation that does not list its own");
+    } catch (const Unavailable& error) {
+      world_.scheduler().trace("the auditor is refused: {}", error.what());
+    }
+    if (server_.running() == stops)
+      complain(stops ? "a replaced server kept serving" : "an unrelated server was stopped");
+    server_.exits.resize(exits);
   }
 
   // The real server lacks nothing, so what the reader has seen must not stop it.
@@ -135,6 +158,7 @@ class Run {
   void start_on_new_history(history::Worker& worker) {
     server_.stop(Crash::kill);
     server_.create_database();
+    server_.options.core.lineage = Lineage().successor(1);
     server_.start();
     world_.scheduler().sleep(plan_.server.core.read_lease);
     history::History earlier = std::exchange(crew_.history(), {});

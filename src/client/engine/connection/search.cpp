@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <fmt/format.h>
+
 #include "base/check.hpp"
 
 namespace strake::client {
@@ -35,8 +37,8 @@ Duration jitter(std::uint64_t random, Duration first, unsigned doublings, Durati
 }
 
 Search::Search(Link& link, const std::vector<std::string>& addresses,
-               std::optional<std::uint64_t> generation)
-    : link_(link), generation_(generation) {
+               std::optional<Generation> generation)
+    : link_(link), generation_(generation), knows_of_cluster_(generation.has_value()) {
   const Time now = link.now();
   for (const std::string& address : addresses) {
     servers_.push_back(
@@ -78,7 +80,7 @@ void Search::on_greeted(Attempt attempt, Time now) { server_of(attempt).greeted 
 void Search::on_members(Attempt attempt, const protocol::Members& members, Time now) {
   Server& sender = server_of(attempt);
   sender.is_member = !members.addresses.empty();
-  sender.generation = members.generation;
+  sender.said = members.signed_lineage;
   // Only the primary's list is sure not to be old.
   std::erase_if(servers_, [&](const Server& server) {
     return attempt == session_ && !server.in_url && server.attempt == 0 &&
@@ -87,13 +89,20 @@ void Search::on_members(Attempt attempt, const protocol::Members& members, Time 
   for (const std::string& address : members.addresses) learn(address, now + head_start);
 }
 
-bool Search::is_superseded(Attempt attempt) {
-  return server_of(attempt).generation < generation_.value_or(0);
+std::optional<std::string> Search::objection_to(Attempt attempt) {
+  const Lineage& offered = server_of(attempt).said.lineage;
+  if (!generation_ || offered.continues(*generation_)) return std::nullopt;
+  return fmt::format(
+      "it serves generation {0:016x} of the database, which does not replace generation {1:016x} "
+      "that this client knows, so its folder may be an old one. If it is the current one, connect "
+      "with a new URL from `strake url DIR`, or stop the server and run `strake adopt DIR "
+      "--current --replaces {1:016x}`",
+      offered.generation, *generation_);
 }
 
 bool Search::is_premature(Attempt attempt, Time now) {
   const Server& later = server_of(attempt);
-  if (!generation_ || later.generation <= *generation_) return false;
+  if (!knows_of_cluster_ || later.said.lineage.generation == generation_) return false;
   // What happened before this server answered may have been the fault of the client's network.
   if (now - failures_remembered > cluster_given_up_) {
     cluster_given_up_ = now + clusters_head_start;
@@ -111,7 +120,10 @@ bool Search::is_premature(Attempt attempt, Time now) {
 Time Search::on_welcome(Attempt attempt) {
   cluster_given_up_ = Time::min();
   const Server& chosen = server_of(attempt);
-  if (chosen.is_member || generation_) generation_ = chosen.generation;
+  const bool fits = chosen.said.lineage.replaced.size() <= protocol::most_listed_generations;
+  lineage_ = fits ? chosen.said : protocol::SignedLineage();
+  generation_ = chosen.said.lineage.generation;
+  knows_of_cluster_ |= chosen.is_member;
   if (chosen.is_member || !chosen.had_last_session) ++moves_;
   session_ = attempt;
   const Time greeted = chosen.greeted.value_or(Time{});
@@ -151,7 +163,7 @@ void Search::on_failure(Attempt attempt, const Failure& why, Time now) {
     if (is_next && other.failures == 0) other.due = std::min(other.due, now);
   }
   failed.impostor = why.cause == Cause::denied && !failed.greeted;
-  failed.in_cluster = failed.is_member && failed.generation == generation_;
+  failed.in_cluster = failed.is_member && failed.said.lineage.generation == generation_;
   if (failed.in_cluster && named && cluster_given_up_ != Time::min()) {
     cluster_given_up_ = now + clusters_head_start;
   }
@@ -205,7 +217,7 @@ void Search::dial(Server& server, Time now) {
   server.attempt = ++last_attempt_;
   server.greeted.reset();
   server.is_member = false;
-  server.generation = 0;
+  server.said = {};
   server.due = now + connect_patience * (1 + std::min(server.failures, 3U));
   link_.connect(server.attempt, server.address);
 }

@@ -16,7 +16,9 @@ namespace strake::client {
 // 3. The session's attempt ends only when the client says so, whatever becomes of the others.
 // 4. The URL's addresses are kept for good. Others last until the primary lists the cluster without
 //    them.
-// 5. A server of a later generation may be a trial of a restore, so it gets no session while the
+// 5. Once a generation is known, from the URL or a session, only a server that continues it gets a
+//    session.
+// 6. A serving quorum outranks a stray restore. So a cluster's successor gets no session while the
 //    cluster serves.
 class Search {
  public:
@@ -24,7 +26,7 @@ class Search {
 
   // `generation` is the cluster's, if the URL is one's.
   Search(Link& link, const std::vector<std::string>& addresses,
-         std::optional<std::uint64_t> generation);
+         std::optional<Generation> generation);
 
   // Makes the attempts that are due, and gives up those that have taken too long.
   void advance(Time now);
@@ -35,9 +37,9 @@ class Search {
 
   void on_greeted(Attempt attempt, Time now);
   void on_members(Attempt attempt, const protocol::Members& members, Time now);
-  // Whether the server that welcomes this attempt is of an earlier generation than is known.
-  [[nodiscard]] bool is_superseded(Attempt attempt);
-  // Whether it is of a later one, and the known cluster has yet to show that it does not serve.
+  // Why the server that welcomes this attempt is not to be followed, if that is so.
+  [[nodiscard]] std::optional<std::string> objection_to(Attempt attempt);
+  // Whether it replaces the known cluster, which has yet to show that it does not serve.
   [[nodiscard]] bool is_premature(Attempt attempt, Time now);
   // It is the session's from now on, and all others end. Gives the time of its Hello.
   [[nodiscard]] Time on_welcome(Attempt attempt);
@@ -49,6 +51,8 @@ class Search {
   [[nodiscard]] bool under_way(Attempt attempt) const;
   // Zero if there is no session.
   [[nodiscard]] Attempt session() const { return session_; }
+  // For a Hello: that of the last session's server.
+  [[nodiscard]] const protocol::SignedLineage& lineage() const { return lineage_; }
   [[nodiscard]] bool has_alternatives() const { return servers_.size() > 1; }
   // How many sessions have begun at another address than the one before.
   [[nodiscard]] std::uint64_t moves() const { return moves_; }
@@ -67,7 +71,7 @@ class Search {
     // Of the latest attempt.
     std::optional<Time> greeted;
     bool is_member = false;
-    std::uint64_t generation = 0;
+    protocol::SignedLineage said{};
 
     std::optional<protocol::Failure> trouble;  // The last, since the last session began.
     bool impostor = false;                     // That was the wrong key.
@@ -83,8 +87,10 @@ class Search {
 
   Link& link_;
   std::vector<Server> servers_;
-  std::optional<std::uint64_t> generation_;  // Nothing until a cluster is known of.
-  Time cluster_given_up_ = Time::min();      // Set by a welcome from a later generation.
+  std::optional<Generation> generation_;
+  bool knows_of_cluster_;
+  protocol::SignedLineage lineage_;
+  Time cluster_given_up_ = Time::min();  // Set by a welcome from a later generation.
   Attempt last_attempt_ = 0;
   Attempt session_ = 0;
   Attempt anticipated_ = 0;

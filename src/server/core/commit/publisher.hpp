@@ -15,7 +15,7 @@ class Publisher {
         notifier_(copies, settings.steps_per_turn),
         watches_(watches),
         occupancy_(occupancy),
-        history_signer_(settings.signing_key, store) {
+        history_signer_(settings, store) {
     advance(store.newest());
   }
 
@@ -36,8 +36,8 @@ class Publisher {
 
   // Of the visible state.
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
-  [[nodiscard]] HistorySigner::Finding judge(const protocol::Witness& witness) const {
-    return history_signer_.judge(witness, witness_.commit);
+  [[nodiscard]] std::optional<Currency> judge(const protocol::Hello& hello) const {
+    return history_signer_.judge(hello, witness_.commit);
   }
   [[nodiscard]] Notifier& notifier() { return notifier_; }
   [[nodiscard]] const Notifier& notifier() const { return notifier_; }

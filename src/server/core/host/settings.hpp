@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "model/limits.hpp"
+#include "model/lineage.hpp"
 
 namespace strake::core {
 
@@ -15,6 +16,9 @@ struct Parts;
 
 struct Settings {
   std::string signing_key;  // Secret, and the same in every epoch.
+  std::string tls_key{};    // Secret, and the same in every generation.
+  Lineage lineage{};
+  std::function<bool()> is_serving_quorum{};  // As in CopyState. Never, if it is empty.
 
   Duration read_lease = 500ms;
   Duration session_lease = 8s;

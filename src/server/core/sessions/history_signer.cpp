@@ -1,32 +1,36 @@
 #include "core/sessions/history_signer.hpp"
 
-#include <array>
-#include <bit>
-
-#include "net/crypto.hpp"
+#include "core/sessions/proofs.hpp"
 
 namespace strake::core {
 
 protocol::Witness HistorySigner::attest(CommitNumber commit) const {
   protocol::Witness witness{store_.history(), store_.epochs().back().id, commit,
                             epoch_of(commit, store_.epochs())};
-  witness.signature = signature(witness);
+  witness.signature = signature_of(witness, settings_.signing_key);
   return witness;
 }
 
-HistorySigner::Finding HistorySigner::judge(const protocol::Witness& witness,
-                                            CommitNumber visible) const {
-  if (witness.history != store_.history()) return Finding::consistent;
-  if (witness.signature != signature(witness)) return Finding::forged;
-  const bool same_maker = witness.commit_epoch == epoch_of(witness.commit, store_.epochs());
-  return witness.commit <= visible && same_maker ? Finding::consistent : Finding::server_behind;
-}
-
-std::uint64_t HistorySigner::signature(const protocol::Witness& witness) const {
-  const std::array statement{witness.history, witness.commit_epoch, witness.commit};
-  const auto code =
-      net::authenticate(key_, {reinterpret_cast<const char*>(statement.data()), sizeof statement});
-  return std::bit_cast<std::array<std::uint64_t, 4>>(code)[0];
+std::optional<Currency> HistorySigner::judge(const protocol::Hello& hello,
+                                             CommitNumber visible) const {
+  const protocol::Witness& witness = hello.witness.value();
+  // The rule looks at no other history's position, and this key did not sign one.
+  if (witness.history == store_.history() &&
+      witness.signature != signature_of(witness, settings_.signing_key)) {
+    return std::nullopt;
+  }
+  const auto& epochs = store_.epochs();
+  const Currency verdict = judge_copy(
+      {.lineage = settings_.lineage,
+       .history = store_.history(),
+       .epochs = {epochs.begin(), epochs.end()},
+       .commit = visible,
+       .is_serving_quorum = settings_.is_serving_quorum && settings_.is_serving_quorum()},
+      {hello.lineage.lineage, position_of(witness), hello.lineage.from_serving_quorum});
+  if (verdict == Currency::replaced && !is_authentic(hello.lineage, settings_.tls_key)) {
+    return std::nullopt;
+  }
+  return verdict;
 }
 
 }  // namespace strake::core

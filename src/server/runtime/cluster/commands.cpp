@@ -58,7 +58,8 @@ cluster::Member::Refusal MemberHost::vouch(Time now) {
   if (lookout_.is_awaited(now)) return std::string(still_reading_archive);
   auto refusal = member_->vouch(now);
   vouch_deferred_ = refusal && (*refusal == cluster::Member::another_recovers ||
-                                (was_taken && refusal->ends_with(cluster::Member::hears_nobody)));
+                                (was_taken && (*refusal == cluster::Member::awaits_clients ||
+                                               refusal->ends_with(cluster::Member::hears_nobody))));
   return vouch_deferred_ ? std::nullopt : std::move(refusal);
 }
 

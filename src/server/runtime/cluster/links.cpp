@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.hpp"
+#include "protocol/replies.hpp"
 #include "runtime/listener/routing.hpp"
 
 namespace strake::server {
@@ -68,6 +69,14 @@ std::vector<Reach::Target> Links::working() const {
   return found;
 }
 
+std::vector<std::string> Links::other_generations() const {
+  std::vector<std::string> found;
+  for (const auto& [name, link] : links_) {
+    if (link.listed && !link.other_generation.empty()) found.push_back(link.other_generation);
+  }
+  return found;
+}
+
 void Links::patrol() {
   const Time now = LeaseClock::now();
   for (auto& [name, link] : links_) {
@@ -120,6 +129,7 @@ void Links::on_frame(Link& link, Line& line, const Buffer& frame) {
   if (line.lane == cluster::Lane::prompt && !std::exchange(link.last_problem, {}).empty()) {
     spdlog::info("{} is heard", from);
     link.probe_at = {};
+    link.other_generation.clear();
   }
   if (const auto* report = std::get_if<cluster::Report>(std::get_if<cluster::Message>(&post))) {
     link.is_alone = report->membership.stage == cluster::Stage::alone && report->serving;
@@ -159,14 +169,30 @@ void Links::probe(Link& link) {
 }
 
 // What has the database's key at a member's port for clients, and is not heard as a member, may be
-// a single server on a folder from before the cluster. A member that serves alone is as old.
+// another generation: a folder from before the cluster, a restore, or a member that was forced. A
+// member that serves alone is on an old disk.
 void Links::challenge(Link& link) {
   const auto hello = events_.challenge();
   if (!hello) return;
-  Wire::Events events{.on_frame = [](const Buffer& /*answer*/) {},
-                      .on_end = [](const std::string& /*why*/) {}};
-  link.challenge = std::make_shared<Wire>(context_, tls_, most_greeting_bytes, std::move(events));
+  const Generation own = hello->lineage.lineage.generation;
+  Wire::Events events{
+      .on_frame = [this, &link, own](const Buffer& it) { on_answer(link, own, it); },
+      .on_end = [](const std::string& /*why*/) {}};
+  link.challenge = std::make_shared<Wire>(context_, tls_, most_reply_bytes, std::move(events));
   link.challenge->dial(port_of(link.member, Port::clients), key_, encode(*hello));
+}
+
+void Links::on_answer(Link& link, Generation own, const Buffer& frame) const {
+  const auto said = decode<protocol::ServerFrame>(frame.bytes());
+  const auto* answer = std::get_if<protocol::Members>(&said);
+  if (answer == nullptr || answer->signed_lineage.lineage.generation == own) return;
+  const std::string problem = fmt::format(
+      "generation {:016x} of this database has answered at {}, the address of {}, and has been "
+      "told that this cluster serves as generation {:016x}. Stop it if it still runs. Its folder "
+      "may have saves that the cluster lacks",
+      answer->signed_lineage.lineage.generation, link.member.for_clients, link.member.name, own);
+  if (std::exchange(link.other_generation, problem) != problem) spdlog::warn("{}", problem);
+  events_.on_other_generation(*answer);
 }
 
 void Links::knock_at(const Link& link, Knock& knock) {

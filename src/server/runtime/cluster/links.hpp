@@ -19,8 +19,10 @@ class Links {
     // With what to tell that member: about once a second, and whenever it changes.
     std::function<void(const cluster::Name& member, const Reach& reach)> on_probed;
     std::function<void(const cluster::Name& from, cluster::Lane lane)> on_lost;
-    // A Hello that stops a server which lacks this cluster's commits, if this member can give one.
+    // A Hello that stops a server whose folder is not current, if this member can give one.
     std::function<std::optional<protocol::Hello>()> challenge;
+    // What a server of another generation has answered to that.
+    std::function<void(const protocol::Members& answer)> on_other_generation;
   };
 
   Links(net::asio::io_context& context, cluster::Address self, std::string key, std::string secret,
@@ -31,6 +33,8 @@ class Links {
   void on_called_by(const cluster::Address& member);
   // The other members' ports that it has lately reached.
   [[nodiscard]] std::vector<Reach::Target> working() const;
+  // A line for each member at whose address another generation has answered since it was heard.
+  [[nodiscard]] std::vector<std::string> other_generations() const;
 
  private:
   // The connection for one lane.
@@ -57,6 +61,7 @@ class Links {
 
     std::shared_ptr<Wire> probe;
     std::shared_ptr<Wire> challenge;
+    std::string other_generation;
     Time probe_at;
     unsigned failed_probes = 0;   // In a row, with the one under way.
     bool probe_answered = false;  // One has, and few have failed since.
@@ -71,6 +76,7 @@ class Links {
   void on_lost(Link& link, Line& line, const std::string& reason, Duration rest) const;
   void probe(Link& link);
   void challenge(Link& link);
+  void on_answer(Link& link, Generation own, const Buffer& frame) const;
   void knock_at(const Link& link, Knock& knock);
 
   net::asio::io_context& context_;

@@ -10,7 +10,6 @@
 #include "folder/first_start.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
-#include "runtime/accounts/active_accounts.hpp"
 #include "runtime/archive/archive_hooks.hpp"
 #include "runtime/cluster/overview.hpp"
 
@@ -46,16 +45,6 @@ std::optional<CommitNumber> newest_backup_in(const ArchiveState& state) {
   return state.lacks_backup ? std::nullopt : state.needed_from;
 }
 
-bool has_account(Bytes frame, Accounts accounts) {
-  try {
-    const auto hello = decode<protocol::Hello>(frame);
-    return ActiveAccounts(std::move(accounts)).verify(hello.account, hello.secret, [](Role) {}) !=
-           ActiveAccounts::Finding::denied;
-  } catch (const Malformed&) {
-    return false;
-  }
-}
-
 }  // namespace
 
 MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routing& routing,
@@ -63,7 +52,6 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
     : resources_(resources),
       self_(file.self),
       secret_(file.secret(resources.folder.keys())),
-      generation_(file.generation),
       process_(net::random_number()),
       leave_(std::move(leave)),
       listener_(listener),
@@ -79,7 +67,8 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
               [this](const cluster::Name& from, cluster::Lane lane) {
                 post([=, this](Time now) { member_->on_link_lost(from, lane, now); });
               },
-              [this] { return holds() ? store_.challenge() : std::nullopt; }}),
+              [this] { return holds() ? store_.challenge() : std::nullopt; },
+              std::bind_front(&MemberHost::on_other_generation, this)}),
       keeper_(resources.folder.directory(), self_, secret_,
               {[this](const cluster::Voter& voter) {
                  post([=, this](Time now) { member_->on_voter(voter, now); });
@@ -87,9 +76,14 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
                [this](const cluster::Founding& founding, const cluster::Registered& registered) {
                  post([=, this](Time now) { member_->on_register(founding, registered, now); });
                }}),
-      member_(std::make_unique<Member>(cluster::Settings(), file_.membership, resources.disk,
-                                       static_cast<Host&>(*this), keeper_, LeaseClock::now())),
-      jobs_({"strake-copy", most_job_threads}) {}
+      member_(std::make_unique<Member>(cluster::Settings{.lineage = resources.lineage},
+                                       file_.membership, resources.disk, static_cast<Host&>(*this),
+                                       keeper_, LeaseClock::now())),
+      jobs_({"strake-copy", most_job_threads}) {
+  routing.visit([this](Routing::State& route) {
+    route.on_unserved = std::bind_front(&MemberHost::hear, this);
+  });
+}
 
 void MemberHost::start(std::string metrics_address) {
   const MutexLock lock(mutex_);
@@ -178,8 +172,8 @@ void MemberHost::note(const std::string& event) { spdlog::info("{}", event); }
 void MemberHost::set_members(const std::vector<cluster::Address>& members) {
   links_.set_members(members);
   keeper_.set_members(members);
-  protocol::Members listed{.generation = generation_};
-  for (const cluster::Address& member : members) listed.addresses.push_back(member.for_clients);
+  std::vector<std::string> listed;
+  for (const cluster::Address& member : members) listed.push_back(member.for_clients);
   store_.list_members(std::move(listed));
 }
 
@@ -292,8 +286,8 @@ void MemberHost::share_client_sent_on() {
   background_jobs_.post([this] {
     const Time began = LeaseClock::now();
     const auto sample = strays_.take_sample(began);
-    auto accounts = sample ? store_.accounts() : std::nullopt;
-    if (!accounts || !has_account(sample->hello.bytes(), *std::move(accounts))) return;
+    // The listener has decoded it before.
+    if (!sample || !store_.accepts_account(decode<protocol::Hello>(sample->hello.bytes()))) return;
     post([this, began, client = sample->client](Time now) {
       if (now > began + reach_counts_for) return;
       for (const auto& [name, heard] : heard_) port_.send(name, client);
@@ -325,6 +319,7 @@ cluster::Status MemberHost::status_at(Time now) {
     status.other_problems.push_back(
         fmt::format("{}{}, and is ignored; stop it", clone_problem, name));
   }
+  std::ranges::copy(links_.other_generations(), std::back_inserter(status.other_problems));
   if (strays_.found(now)) {
     status.can_lose_one = false;
     status.other_problems.push_back(
@@ -347,6 +342,8 @@ void MemberHost::look_round(Time now) {
   use_first_start(status, now);
   use_deferred_vouch(status, now);
   direct_clients(status, now);
+  if (const bool in = member_->in_serving_quorum(now); std::exchange(in_serving_quorum_, in) != in)
+    store_.note_quorum(in);
   strays_.judge(status.role == cluster::Role::primary, listener_.connections() > 0, now);
   judge_reach(now);
   member_->on_disk_trouble(pulse_.take(now), now);

@@ -58,9 +58,12 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void stop_serving(const std::optional<cluster::Address>& successor) override {
     store_.stop_serving(successor);
   }
+  void give_way_to(const Evidence& quorum) override;
 
   [[nodiscard]] bool holds() const override { return member_->may_serve(LeaseClock::now()); }
   void on_lost_commit(const std::string& reason) override;
+  void on_replaced(const std::string& reason) override;
+  [[nodiscard]] bool needs_a_standby() const override { return member_->needs_a_standby(); }
   void tell(StoreHost::Event event) override;
   void add_to(core::HostReport& report) override;
 
@@ -83,6 +86,10 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void note_lack_of_archive(std::vector<std::string>& problems) const;
   void take_archive_state(const cluster::Name& from, const ArchiveState& state);
 
+  // These are in witnessing.cpp. The first is for the listener's thread.
+  void hear(protocol::Hello hello);
+  void on_other_generation(const protocol::Members& answer);
+
   // These are in commands.cpp.
   void on_command(const Greeting& greeting, const MemberPort::Reply& reply);
   void attend(const Greeting& greeting, const MemberPort::Reply& reply);
@@ -96,7 +103,6 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   const MemberResources& resources_;
   const cluster::Address self_;
   const std::string secret_;
-  const std::uint64_t generation_;
   const std::uint64_t process_;
   const std::function<void()> leave_;
   const Listener& listener_;
@@ -127,6 +133,9 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   bool vouch_deferred_ = false;
   bool unchecked_copy_ = false;
   bool unreachable_ = false;
+  bool in_serving_quorum_ = false;
+  std::atomic<bool> checks_a_list_ = false;
+  std::atomic<bool> replaced_ = false;
   std::string rejection_;
   std::string logged_obstacle_;
   Time quiet_until_;  // About an obstacle.

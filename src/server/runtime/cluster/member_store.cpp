@@ -70,7 +70,10 @@ void MemberStore::serve(PrimaryLease& primary_lease, const OthersArchives& other
     pass_archive_over(archive, *marked, store_.history());
   }
   mark_what_archive_lacks(server_health_->archive(), marked, resources_.folder, store_);
-  core::Settings settings = core_settings(resources_.folder.keys(), resources_.options.store);
+  core::Settings settings =
+      core_settings(resources_.folder.keys(), resources_.lineage, resources_.options.store);
+  // The lease held when the Hello was let in.
+  settings.is_serving_quorum = [&primary_lease] { return primary_lease.needs_a_standby(); };
   settings.old_leases_ended = true;
   service_ = std::make_unique<ServiceHost>(
       std::move(settings), pool_bytes(resources_.options.store), store_,

@@ -16,6 +16,7 @@ struct MemberResources {
   WatchedDisk& disk;
   Workers& workers;
   Alarm& alarm;
+  const Lineage lineage;  // The folder's.
 };
 
 // Where the other members were told to archive, by their names.

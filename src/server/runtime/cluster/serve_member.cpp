@@ -60,7 +60,8 @@ void serve_member(const ServeOptions& options, const Folder& folder, Descriptor 
   const std::size_t capacity = connections_within(file_limit);
   Listener listener(context, std::move(acceptor), folder, capacity, routing,
                     std::clamp<std::size_t>(net::cpu_share(), 1, most_listener_helpers));
-  const MemberResources resources{options, folder, disk, workers, alarm};
+  const MemberResources resources{options, folder, disk,
+                                  workers, alarm,  lineage_of(folder.directory())};
   MemberHost member(resources, file, routing, listener, stop);
   {
     const Monitor monitor(options.metrics, [&] { return member.status_json(); });

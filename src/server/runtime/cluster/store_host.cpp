@@ -148,10 +148,17 @@ void StoreHost::dismiss_clients() {
   service()->dismiss_all({Cause::not_primary, "this member is no longer the primary"});
 }
 
-void StoreHost::list_members(protocol::Members members) {
-  change_route([members = std::move(members)](Routing::State& route) {
-    route.members = members;
-    if (route.host != nullptr) route.host->tell_all(members);
+void StoreHost::list_members(std::vector<std::string> addresses) {
+  change_route([this, addresses = std::move(addresses)](Routing::State& route) {
+    if (!route.members) route.members = {.signed_lineage = lineage_};
+    route.members->addresses = addresses;
+    if (route.host != nullptr) route.host->tell_all(*route.members);
+  });
+}
+
+void StoreHost::note_quorum(bool in_serving_quorum) {
+  change_route([in_serving_quorum](Routing::State& route) {
+    if (route.members) route.members->in_serving_quorum = in_serving_quorum;
   });
 }
 
@@ -163,6 +170,12 @@ void StoreHost::reject_with(protocol::Failure rejection) {
 std::optional<Accounts> StoreHost::accounts() {
   const MutexLock lock(mutex_);
   return open_ ? open_->store().accounts() : last_accounts_;
+}
+
+bool StoreHost::accepts_account(const protocol::Hello& hello) {
+  auto known = accounts();
+  return known && ActiveAccounts(*std::move(known)).verify(hello.account, hello.secret, [](Role) {
+  }) == ActiveAccounts::Finding::admitted;
 }
 
 std::vector<std::string> StoreHost::problems() {
@@ -213,10 +226,12 @@ std::optional<protocol::Hello> StoreHost::challenge() const {
   const auto& [name, account] =
       *std::next(accounts->by_name.begin(), net::random_number() % accounts->by_name.size());
   const Keys& keys = resources_.folder.keys();
+  const core::Settings settings{.signing_key = keys.signing};
   return protocol::Hello{
       .account = name,
       .secret = secret_of(keys, name, account.salt),
-      .witness = core::HistorySigner(keys.signing, store).attest(store.newest().commit())};
+      .witness = core::HistorySigner(settings, store).attest(store.newest().commit()),
+      .lineage = owner_.needs_a_standby() ? quorums_lineage_ : lineage_};
 }
 
 void StoreHost::finish() {

@@ -2,6 +2,7 @@
 #include <condition_variable>
 #include "base/mutex.hpp"
 #include "cluster/member.hpp"
+#include "core/sessions/proofs.hpp"
 #include "runtime/cluster/member_store.hpp"
 #include "runtime/listener/listener.hpp"
 
@@ -34,13 +35,15 @@ class StoreHost {
   // As in Links::Events. Only while it serves.
   [[nodiscard]] std::optional<protocol::Hello> challenge() const;
   // What clients are told of the cluster, and while this member does not serve.
-  void list_members(protocol::Members members);
+  void list_members(std::vector<std::string> addresses);
+  void note_quorum(bool in_serving_quorum);
   void reject_with(protocol::Failure rejection);
 
   // These are for any thread that may wait. The first gives up a few seconds after the start.
   void await_first_opening();
   // The newest that it has had.
   [[nodiscard]] std::optional<Accounts> accounts();
+  [[nodiscard]] bool accepts_account(const protocol::Hello& hello);
   [[nodiscard]] std::vector<std::string> problems();
   void note_backup(CommitNumber commit);
   // As `strake status --json`. Nothing if the core does not answer.
@@ -65,6 +68,10 @@ class StoreHost {
   Routing& routing_;
   Listener& listener_;
   Owner& owner_;
+  const protocol::SignedLineage lineage_ =
+      core::sign_lineage(resources_.lineage, false, resources_.folder.keys().tls);
+  const protocol::SignedLineage quorums_lineage_ =
+      core::sign_lineage(resources_.lineage, true, resources_.folder.keys().tls);
 
   Mutex mutex_;
   std::unique_ptr<MemberStore> open_ STRAKE_GUARDED_BY(mutex_);

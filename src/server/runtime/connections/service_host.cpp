@@ -132,6 +132,10 @@ void ServiceHost::halt(const std::string& reason) {
   alarm_.guard([&] { throw Halted(reason); });
 }
 
+void ServiceHost::on_replaced(const std::string& reason) {
+  primary_lease_ != nullptr ? primary_lease_->on_replaced(reason) : halt(reason);
+}
+
 void ServiceHost::note_ousted(const core::Peer& peer, const std::string& reason) {
   complain(peer.address, reason);
 }

@@ -23,6 +23,10 @@ class PrimaryLease {
   [[nodiscard]] virtual bool holds() const = 0;
   // There is proof of an acknowledged commit that this server lacks.
   virtual void on_lost_commit(const std::string& reason) = 0;
+  // There is proof that the database has gone on in another generation.
+  virtual void on_replaced(const std::string& reason) = 0;
+  // Whether a standby has to confirm the lease.
+  [[nodiscard]] virtual bool needs_a_standby() const = 0;
 };
 
 // Serves a store for as long as it lives: a Service, its clients' connections, its timer, and the
@@ -78,6 +82,7 @@ class ServiceHost final : private serving::Host {
 
   void flush() override { flush_wanted_.raise(); }
   void halt(const std::string& reason) override;
+  void on_replaced(const std::string& reason) override;
   void note_ousted(const core::Peer& peer, const std::string& reason) override;
   void set_timer(Time due) override { timer_->set(due); }
   void defer(serving::Job job) override;

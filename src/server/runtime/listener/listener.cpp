@@ -21,7 +21,6 @@ using asio::ip::tcp;
 using boost::system::error_code;
 using protocol::Cause;
 
-constexpr std::size_t hello_limit = 1024;
 constexpr Duration time_to_say_hello = 10s;
 // Less than a client's patience, so that it hears why nobody serves.
 constexpr Duration longest_hold = 3s;
@@ -163,7 +162,8 @@ void Listener::listen_to(std::uint64_t number) {
       return true;
     }
     pending_client.shaken = pending_client.shaken || channel->handshake();
-    const auto frame = pending_client.shaken ? channel->receive(hello_limit) : std::nullopt;
+    const auto frame =
+        pending_client.shaken ? channel->receive(protocol::most_hello_bytes) : std::nullopt;
     if (frame) return receive(number, pending_client, *frame);
     channel->when_readable([this, number] { listen_to(number); });
     return true;
@@ -205,6 +205,7 @@ bool Listener::receive(std::uint64_t number, PendingClient& pending_client,
       channel.send(protocol::ServerFrame(*route.members));
       routing_.strays().on_hello(first_frame, pending_client.incoming_client.peer.address,
                                  !serves && !route.rejection.holder.empty(), now);
+      if (!serves && route.on_unserved) route.on_unserved(decode_hello(first_frame.bytes()));
     }
     pending_client.held = stays ? std::optional(first_frame) : std::nullopt;
     pending_client.held_until = std::min(pending_client.held_until, now + longest_hold);

@@ -1,4 +1,6 @@
 #pragma once
+#include <functional>
+
 #include "base/mutex.hpp"
 #include "protocol/handshake.hpp"
 #include "runtime/listener/stray_clients.hpp"
@@ -20,6 +22,8 @@ class Routing {
     // while, so that a failover finds their handshakes done.
     protocol::Failure rejection{protocol::Cause::not_primary, "this member is starting"};
     std::optional<protocol::Members> members;
+    // Is shown each Hello that the service will not judge, with its account unchecked.
+    std::function<void(protocol::Hello)> on_unserved;
   };
 
   explicit Routing(State state) : state_(std::move(state)) {}

@@ -141,7 +141,7 @@ LogOutline ReplicatedLog::outline() const {
 
 // Following
 
-Acceptance ReplicatedLog::accept(Bytes bytes, bool sole) {
+Acceptance ReplicatedLog::accept(Bytes bytes, bool sole, bool may_cut) {
   using Result = Acceptance::Result;
   if (bytes.size() % block_size != 0) throw Malformed("a group is not of whole blocks");
   if (!refused_ || !std::ranges::equal(refused_->bytes.bytes(), bytes)) {
@@ -156,6 +156,7 @@ Acceptance ReplicatedLog::accept(Bytes bytes, bool sole) {
   const MutexLock lock(mutex_);
   check(!leads_, "a primary takes no other's log");
   if (const auto verdict = judge_place(*refused_)) return *verdict;
+  if (!may_cut && refused_->begin != last().end) return {Result::diverged};
   if (const Admission admission = reserve_for(*refused_, kept.added_to(demand), sole);
       admission != Admission::granted) {
     return {admission == Admission::disk_full ? Result::disk_full : Result::later};

@@ -71,8 +71,9 @@ class ReplicatedLog {
   // For the member. This comes first. After any other, the writer may have work.
   void listen(Listener listener) { listener_ = std::move(listener); }
   // The `sole` standby in sync cannot be dropped, so it takes all that fits in its log's files. The
-  // primary has admitted no more than it offered room for. Throws Malformed.
-  [[nodiscard]] Acceptance accept(Bytes bytes, bool sole);
+  // primary has admitted no more than it offered room for. Unless it `may_cut`, a group that would
+  // take the place of others has diverged. Throws Malformed.
+  [[nodiscard]] Acceptance accept(Bytes bytes, bool sole, bool may_cut = true);
   // A point that a primary knows to be durable. It is ignored unless this log has it. This and the
   // next say whether the indexer has work.
   bool note_durable(LogPoint point);
