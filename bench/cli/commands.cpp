@@ -227,6 +227,7 @@ class Program {
     add("--far-ms", workload_.far_ms, 0, "The round trip of every tenth client");
     add("--drift", workload_.drift, 0, "Objects a second by which each home area moves");
     add("--burst", workload_.burst, 1, "A multiple of the load, for one second in ten");
+    add("--view-share", workload_.view_share, 0.1, "Offer only this share of the views");
     add("--large-save", workload_.large_save_seconds, 0.01, "Seconds between 10,000-object saves");
     group.add_flag("--watch", workload_.watch, "Every client watches its blocks and the hot page");
     group.add_flag("--uniform", workload_.uniform, "Read and edit anywhere in the model");

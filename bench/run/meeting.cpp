@@ -49,6 +49,7 @@ Json common_settings(const Workload& workload, const Placement& placement) {
           {"--drift", workload.drift},
           {"--burst", workload.burst},
           {"--uniform", workload.uniform},
+          {"--view-share", workload.view_share},
           {"--large-save", workload.large_save_seconds},
           {"--watch", workload.watch},
           {"--meet-seconds", placement.meet_seconds}};

@@ -58,7 +58,8 @@ void Arrivals::advance_engineer(const Workload& workload) {
   const bool roams = workload.profile == Profile::roam;
   const double burst = roams ? 2 : std::max(workload.burst, 1.0);
   const double load = roams ? workload.load / 1.1 : workload.load;
-  const double rate = burst * load * (peak_views + peak_edits) / workload.engineers;
+  const double rate =
+      burst * load * (workload.view_share * peak_views + peak_edits) / workload.engineers;
   for (bool kept = false; !kept;) {
     at_ += from_seconds(-std::log1p(-random_.unit()) / rate);
     kept = in_burst(workload, at_) || random_.chance(1 / burst);
@@ -67,7 +68,8 @@ void Arrivals::advance_engineer(const Workload& workload) {
 }
 
 Job Arrivals::draw_job(const Workload& workload) {
-  const bool views = random_.chance(peak_views / (peak_views + peak_edits));
+  const double view_rate = workload.view_share * peak_views;
+  const bool views = random_.chance(view_rate / (view_rate + peak_edits));
   if (workload.profile == Profile::roam) {
     if (views) return random_.chance(1.0 / 6) ? Job::route_view : Job::view;
     return random_.chance(1.0 / 12) ? Job::route_edit : Job::edit;

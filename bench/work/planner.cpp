@@ -58,7 +58,7 @@ void Planner::plan_levels() {
 void Planner::plan_lookups() {
   const auto objects = static_cast<std::uint32_t>(plan_.runs.size()) * run_objects;
   plan_.lookups = 40 + (std::clamp(objects, 50U, 500U) - 50) * 110 / 450;
-  plan_.reads_newest = !plan_.edits() && random_.chance(0.1);
+  plan_.reads_newest = !plan_.edits() && random_.chance(0.1 / territory_.workload().view_share);
 }
 
 void Planner::plan_top(Job job) {

@@ -89,6 +89,7 @@ struct Workload {
   double drift = 0;               // Objects a second by which each home area moves.
   double burst = 0;               // For one second in ten, arrivals are this many times as dense.
   bool uniform = false;           // Every run is drawn from the whole model.
+  double view_share = 1;          // Of the views, only so many are offered. All edits are.
   double large_save_seconds = 0;  // An importer saves this often.
   bool watch = false;  // Each client watches the top assemblies, and the blocks of its home.
 
