@@ -5,10 +5,13 @@ import json
 import os
 import pathlib
 import random
+import re
 import shlex
+import signal
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 
 from servers import PEERS, pinned
 
@@ -91,25 +94,43 @@ class Bench:
     def call(self, *words, timeout=None):
         program = "strake-bench-peers" if self.system in PEERS else "strake-bench"
         command = [self.options.build / "bin" / program, *words]
-        try:
-            done = subprocess.run(
+        with (
+            subprocess.Popen(
                 pinned(self.options.client_cores, command),
                 env=os.environ | {"STRAKE_URL": self.server.url},
                 stdout=subprocess.PIPE,
-                stderr=None if self.options.verbose else subprocess.PIPE,
+                stderr=subprocess.PIPE,
                 text=True,
-                check=False,
-                timeout=timeout,
-            )
-        except subprocess.TimeoutExpired:
-            raise NoResult(f"strake-bench {words[0]} did not end in {timeout:.0f} s") from None
-        for line in (done.stderr or "").splitlines():
-            if line.startswith(("WRONG", "failed", "strake")):
-                print(f"    {line}", file=sys.stderr)
-        self.sound &= done.returncode == 0
-        if not done.stdout:
-            raise NoResult(f"strake-bench {words[0]} gave no result\n{(done.stderr or '')[-500:]}")
-        return done.stdout
+                start_new_session=True,
+            ) as bench,
+            ThreadPoolExecutor() as readers,
+        ):
+            out, said = readers.submit(bench.stdout.read), readers.submit(self.follow, bench.stderr)
+            try:
+                bench.wait(timeout)
+            except subprocess.TimeoutExpired:
+                raise NoResult(f"strake-bench {words[0]} did not end in {timeout:.0f} s") from None
+            finally:
+                if bench.poll() is None:
+                    os.killpg(bench.pid, signal.SIGKILL)
+        self.sound &= bench.returncode == 0
+        if not out.result():
+            raise NoResult(f"strake-bench {words[0]} gave no result\n{said.result()[-500:]}")
+        return out.result()
+
+    def follow(self, lines):
+        """Returns all that strake-bench says as it runs."""
+        said = []
+        for line in lines:
+            said.append(line)
+            if self.options.verbose or line.startswith(("WRONG", "failed", "strake")):
+                print(f"    {line}", end="", file=sys.stderr)
+            if passed := re.match(r" *(\d+) s ", line):
+                self.on_second(int(passed[1]))
+        return "".join(said)
+
+    def on_second(self, second):
+        """That many of a run's measured seconds have passed."""
 
     def load(self, cases):
         for profile in sorted({shlex.split(case)[0] for case in cases}):
