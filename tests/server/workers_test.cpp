@@ -189,6 +189,24 @@ TEST_F(Turns, BehindGoOnThoughThereIsAlwaysNews) {
   EXPECT_TRUE(eventually([&] { return turns == 100; }));
 }
 
+TEST_F(Turns, OfTheBacklogOnlyTrickleWhileThereIsAlwaysNews) {
+  constexpr int count = 20;
+  std::atomic<bool> busy = false;
+  start(1);
+  add([&](PendingReply& self, Reasons /*reasons*/) {
+    self.wake();
+    busy = true;
+  })->wake();
+  ASSERT_TRUE(eventually([&] { return busy.load(); }));
+  const Time began = LeaseClock::now();
+  add([this](PendingReply& self, Reasons /*reasons*/) {
+    if (++turns < count) self.continue_later(PendingReply::Work::fresh);
+  })->continue_later(PendingReply::Work::fresh);
+  EXPECT_TRUE(eventually([&] { return turns == count; }));
+  EXPECT_GE(LeaseClock::now() - began, (count - 1) * server::Workers::fresh_work_interval);
+  workers.reset();
+}
+
 TEST_F(Turns, BehindDoNotKeepNewsOut) {
   start(1);
   add([](PendingReply& self, Reasons /*reasons*/) { self.continue_later(); })->continue_later();

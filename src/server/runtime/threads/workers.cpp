@@ -172,7 +172,8 @@ class Worker {
       Time now = LeaseClock::now();
       owed = *in_front == 0 ? Duration(1) : owed + (now - began) / front_weight;
       while (owed > Duration::zero()) {
-        if (!give_spare_turn()) owed = {};
+        const bool may_begin = *in_front == 0 || now >= fresh_due_;
+        if (!(may_begin ? give_spare_turn() : give_turn(Place::behind))) owed = {};
         const Time before = std::exchange(now, LeaseClock::now());
         owed -= now - before;
       }
@@ -242,7 +243,10 @@ class Worker {
   }
 
   WaitingTask take_first(Place place) {
-    if (place == Place::backlog) return backlog_.pop();
+    if (place == Place::backlog) {
+      fresh_due_ = LeaseClock::now() + Workers::fresh_work_interval;
+      return backlog_.pop();
+    }
     const Latched hold(latch_);
     return pop_first(line(place));
   }
@@ -285,9 +289,10 @@ class Worker {
   const Descriptor hang_ups_ =
       own_descriptor(epoll_create1(EPOLL_CLOEXEC), "cannot start a worker");
   const Descriptor doorbell_ = own_descriptor(eventfd(0, EFD_CLOEXEC), "cannot start a worker");
-  Time last_look_ = LeaseClock::now();  // Belongs to its thread, as do the next three.
+  Time last_look_ = LeaseClock::now();  // Belongs to its thread, as do the next four.
   bool full_ = false;                   // That look may have left some news.
   bool crowded_ = false;
+  Time fresh_due_;
   std::array<Place, 2> spare_order_{Place::behind, Place::backlog};
 
   alignas(64) Latch latch_;

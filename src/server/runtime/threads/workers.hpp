@@ -74,9 +74,14 @@ class Task : public std::enable_shared_from_this<Task> {
 // 1. Tasks with news go in the order that it came.
 // 2. Tasks that continue later take turns, and go when there is no news, or for a fifth of the time
 //    if there always is.
-// 3. A worker sleeps only when no task waits for it. Fresh work waits for any worker.
+// 3. While there is news, a worker starts fresh work only once in `fresh_work_interval`. A first
+//    fetch may be under a fifth of its transaction's cost, so a share of the time would start more
+//    transactions than the rest could finish.
+// 4. A worker sleeps only when no task waits for it. Fresh work waits for any worker.
 class Workers {
  public:
+  static constexpr Duration fresh_work_interval = std::chrono::milliseconds(5);
+
   // A task that throws sounds the alarm.
   Workers(std::size_t count, Alarm& alarm);
   Workers(const Workers&) = delete;
