@@ -89,6 +89,10 @@ std::optional<Time> Transactions::outwait_holder(const Transaction& waiter, cons
   // One that is ready to commit does not wait for one that is waiting to begin.
   if (waiter.phase != Phase::running && make_way(waiter, blocker, restarts_for_others, now))
     return now;
+  // Upkeep overrules nobody, so it has no reason to stop at the holder's grace. In a backlog some
+  // holder always outlasts that, and no split would ever commit.
+  if (const Time limit = since + settings_.longest_patience; waiter.yields && now < limit)
+    return limit;
   if (const Time safe = safe_until(holder, since, waiter, now); now < safe) return safe;
   if (make_way(waiter, blocker, restarts_for_itself, now)) return now;
   return std::nullopt;
