@@ -143,15 +143,16 @@ TEST_F(Turns, OfWorkThatHasBegunAlternateWithTheBacklog) {
   start(1);
   std::vector<std::shared_ptr<PendingReply>> tasks;
   for (const char letter : std::string("ffffbb")) {
-    tasks.push_back(add([this, letter](PendingReply& /*task*/, Reasons /*reasons*/) {
+    tasks.push_back(add_unwatched([this, letter](PendingReply& /*task*/, Reasons /*reasons*/) {
       order += letter;
       ++turns;
     }));
   }
-  add([tasks](PendingReply& /*task*/, Reasons /*reasons*/) {
+  // There is no news, which would hold the backlog up.
+  add_unwatched([tasks](PendingReply& /*task*/, Reasons /*reasons*/) {
     for (std::size_t i = 0; i < tasks.size(); ++i)
       tasks[i]->continue_later(i < 4 ? PendingReply::Work::fresh : PendingReply::Work::begun);
-  })->wake();
+  })->continue_later();
   ASSERT_TRUE(eventually([&] { return turns == 6; }));
   EXPECT_THAT(order, testing::AnyOf("bfbfff", "fbfbff"));
 }
