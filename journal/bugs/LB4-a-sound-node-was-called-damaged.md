@@ -1,16 +1,19 @@
-# An update called a node of an index damaged, and no disk was
+# An update called plain objects a damaged index
 
-**Found by** an independent test of a cluster under faults, by a model, once. It is in 0.3.0, and **is still open**: the cause is unknown.
+**Found by** an independent test of a cluster under faults, by a model, once, in 0.3.0. A later test traced it.
 
-**What has changed.** The error now ends with what was seen, and where. "Has a key that was locked as absent" would mean a lost lock, and "does not cover the key" a read of two states.
+**Cause.** It needs no fault, index or second client.
 
-**What was tried.**
+1. An update locks objects of a page, and the page then leaves the cache.
+2. It fetches an erased object of that page, so the cache has an empty part of it.
+3. An empty part passes for a leaf's, and a lock on serial 0 for a lock on its header. So the hold may read "keys" unlocked.
+4. The update adds its own locked objects to that part, and `is_key_at_home` parses the user's bytes as a leaf.
 
-- Reading trades, the server's descents, restarted requests, overruling and the refresh of cached copies for a second route. None was found. [LA6](LA6-a-declined-trade-lost-its-keys.md) gave this error, but needs a drop, and that load makes none.
-- One lead was that a header could be read again before its trade is sent. It cannot: the client sends the trade without letting go of its mutex.
-- Over 20,000 seeds under [the new checker](KB7-cycles-and-sleepers-were-pauses.md), which sees a lost lock even if no commit uses the gap. None lost one.
-- Eight runs of the tester's load of keys on one server, with pauses and kills and with its hook on every throw: 66,000 commits, and no `Corrupt`.
-- The cluster's own load, with an archive and without the hook: 90,593 commits under 164 faults, with no `Corrupt` and no anomaly.
-- A second reading, of how a hold's parts are replaced, of trades against restarted requests, and of drafts across `roll_back`. It found no route. [NB1](NB1-lock-of-a-future-id-passed-a-scan.md) loses a lock too, but only on a file that is being made.
+It gave only the false error, never a wrong answer.
 
-No test can show it, so it has no expected failure.
+**Fix.** `is_key_at_home` asks whether the image is a node of a tree as it is now, and does not rely on what the part looked like earlier.
+
+**Tests.** `ErasedObjects.DoNotMakeAnUpdatesOwnPassForKeys` has the four steps. `ReferenceModel` finds the kind: without the fix, 2 of its 24 seeds fail.
+
+**Wrong guesses.** The message named an index, so two readings searched trades, descents, restarted requests and overruling. Over 20,000 seeds and 156,000 commits under
+real faults never met it, since no load had both holes in its pages and a cache that evicts within one update.

@@ -24,6 +24,8 @@ Unlocked unlocked_reads(const Part& part, bool has_header) {
 }
 
 bool is_key_at_home(const Page& leaf, Serial serial) {
+  // An empty part passes for a leaf's, until an update adds the objects that it has locked.
+  if (!is_tree_node(leaf)) return false;
   auto bucket = serial >= tree::first_bucket_serial ? leaf.find(serial) : std::nullopt;
   if (!bucket) return false;
   if (leaf.serial(0) != tree::header_serial) return true;
