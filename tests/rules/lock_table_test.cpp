@@ -112,6 +112,19 @@ TEST_F(Locks, AReaderBehindARelayIsWokenOnceTheCertifierAwaitsIt) {
   for (Locker& writer : later) table.release(writer);
 }
 
+// From then on it bars readers, which may close a cycle that only it can look for.
+TEST_F(Locks, AWriterIsWokenWhenItJoinsARelay) {
+  const Granule page = Granule::of(PageId{3});
+  const Lock write = Lock::writing(ObjectSet(1));
+  ASSERT_TRUE(table.acquire(a, page, write, {}));
+  ASSERT_FALSE(table.acquire(b, page, write, {}));
+  ASSERT_FALSE(table.acquire(c, page, write, {}));
+  EXPECT_FALSE(b.waits_in_relay());
+  table.await_certification(a);
+  EXPECT_TRUE(b.waits_in_relay());
+  EXPECT_THAT(table.take_woken(), testing::ElementsAre(b.id()));
+}
+
 TEST_F(Locks, ANewcomerDoesNotPassAWaiterThatItConflictsWith) {
   ASSERT_TRUE(take(a, Mode::ix));
   ASSERT_FALSE(take(b, Mode::x));

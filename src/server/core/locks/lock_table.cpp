@@ -146,7 +146,10 @@ void LockTable::begin_relay(const Hold& hold) {
       continue;
     if (Wait* const follower = std::exchange(previous, wait)) {
       probe<"writers relayed">();
-      if (!std::exchange(follower->lock.bars_readers, true)) insert(hold.entry->barring, *follower);
+      if (!std::exchange(follower->lock.bars_readers, true)) {
+        insert(hold.entry->barring, *follower);
+        woken_.push_back(follower->locker->id());  // Any cycle that this closes goes through it.
+      }
       if (++writers == writers_per_relay) return;
     }
   }

@@ -216,7 +216,7 @@ class LockTable {
   void drop(Hold& hold);
   static void enqueue(Wait& wait);
   static void insert(Queue& queue, Wait& wait);
-  static void begin_relay(const Hold& hold);
+  void begin_relay(const Hold& hold);
   void wake_watchers(Locker& locker);
   void wake_quick_readers(const Entry& entry);
   void erase_if_unused(const Entry& entry);
@@ -267,6 +267,9 @@ class Locker {
   // Whether it waits for a lock there. A certifier's waits are for locks that it already holds.
   [[nodiscard]] bool awaits(Granule granule) const {
     return !waits_.empty() && !waits_[0].lock.certified && waits_[0].entry->granule == granule;
+  }
+  [[nodiscard]] bool waits_in_relay() const {
+    return !waits_.empty() && waits_[0].lock.bars_readers;
   }
   [[nodiscard]] const Lock* lock_on(Granule granule) const {
     const auto* hold = hold_on(granule);

@@ -298,7 +298,8 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
       transaction.awaited = granule;
     }
     // A reader that is woken in vain may now wait for a relay that began after it came.
-    transaction.search_for_deadlock |= !was_waiting || !lock.read.empty();
+    transaction.search_for_deadlock |=
+        !was_waiting || !lock.read.empty() || transaction.waits_in_relay();
     return false;
   };
   return (transaction.awaits(wanted.granule) ||

@@ -55,12 +55,13 @@ void Transactions::stop_expecting(Transaction& transaction, Time now) {
   recount(transaction);
 }
 
-// It overrules nobody, and ends before a deadlock could matter.
+// It overrules nobody, and gives way in a deadlock.
 void Transactions::review_expecting(Transaction& waiter, Time now) {
   const Time limit = waiter.began + settings_.first_patience;
   if (now >= limit) return stop_expecting(waiter, now);
   std::ignore = LockTable::watch(waiter);
   wake_at(waiter.id(), limit);
+  if (waiter.search_for_deadlock) look_for_deadlock(waiter, now);
 }
 
 Time Transactions::outwait_expected(Transaction& holder, Time since, Time now) {
