@@ -181,7 +181,7 @@ def test_nf3_a_discarded_folder_gains_no_archive_by_founding_a_cluster():
         succeed(cli("restore", "backup", folder))
         server.folder, server.flags = folder, ("--archive", Path(archive).resolve())
         server.start()
-    assert within(HANG_TIME, lambda: any(Path("new").glob("*/generation")))
+    assert within(HANG_TIME, lambda: any(Path("new").glob("tenure-*")))
     server.stop()
     first.enter("init")
     refused = first.cli("serve", first.folder, "--memory", "256MiB", *server.flags)
@@ -195,9 +195,10 @@ def test_nh1_a_joiner_knows_that_its_history_is_the_later():
     succeed(cli("restore", "backup", "earlier"))
     server.folder, server.flags = Path("earlier"), ("--archive", Path("archive").resolve())
     server.start()
-    assert within(HANG_TIME, lambda: any(Path("archive").glob("*/generation")))
+    assert within(HANG_TIME, lambda: any(Path("archive").glob("tenure-*")))
+    succeed(server.cli("backup", "second"))
     server.stop()
-    succeed(cli("restore", "backup", cluster.machines[0].folder))
+    succeed(cli("restore", "second", cluster.machines[0].folder))
     joiner = cluster.form().machines[2]
     joiner.stop()
     joiner.flags = list(server.flags)
@@ -225,9 +226,15 @@ def test_one_history_has_the_archive_at_a_time():
     refused = standby.cli("serve", standby.folder, "--memory", "256MiB")
     assert refused.returncode == 19 and "went on as history" in refused.stderr, refused.stderr
 
-    succeed(cli("adopt", standby.folder, "--current"))
-    for machine in cluster.machines:
-        machine.start()
+    assert f"strake cluster force {standby.folder}" in refused.stderr, refused.stderr
+    assert "cluster force" in cli("adopt", standby.folder, "--current").stderr
+    succeed(cli("cluster", "force", standby.folder))
+    standby.start()
+    for machine in others:
+        machine.empty()
+    cluster.grow(standby)
+    shutil.rmtree("backup")
+    succeed(cluster.cli("backup", "backup"))
     cluster.put("part", "last")
     cluster.await_status(is_healthy)
     assert restored("part") == "last"

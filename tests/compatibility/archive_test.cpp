@@ -80,7 +80,8 @@ TEST_F(OldArchive, TakesANewHistoryOfItsDatabase) {
 
 // A power cut has left the file's new size, but not all of its blocks.
 TEST_F(OldArchive, AF7BlocksThatWereNeverWrittenAreItsEndAndRotIsNot) {
-  const Directory folder(fs::directory_iterator(archive)->path());
+  const Directory folder(archive /
+                         history_folder_name(archived_histories(Directory(archive)).at(0)));
   const fs::path file = folder.path() / archive_file_name(archived_files(folder).back());
   const std::string sound = read_file(file);
   write_file(file, sound + std::string(5000, '\0'));
@@ -96,7 +97,8 @@ TEST_F(OldArchive, AF7BlocksThatWereNeverWrittenAreItsEndAndRotIsNot) {
 
 // A record may end in zeros by right, so they do not show that it was never forced.
 TEST_F(OldArchive, AJ3ZerosWithinARecordOrFromTheStartAreDamage) {
-  const Directory folder(fs::directory_iterator(archive)->path());
+  const Directory folder(archive /
+                         history_folder_name(archived_histories(Directory(archive)).at(0)));
   const fs::path file = folder.path() / archive_file_name(archived_files(folder).back());
   const std::string sound = read_file(file);
   for (const std::size_t kept : {sound.size() / 2 / block_size * block_size, std::size_t{0}}) {
@@ -108,7 +110,8 @@ TEST_F(OldArchive, AJ3ZerosWithinARecordOrFromTheStartAreDamage) {
 
 // As a full disk or a power cut leaves it at the upgrade, whose first file is named past its start.
 TEST_F(OldArchive, BK1AFirstFileThatWasNeverWrittenLeavesNoGap) {
-  const Directory folder(fs::directory_iterator(archive)->path());
+  const Directory folder(archive /
+                         history_folder_name(archived_histories(Directory(archive)).at(0)));
   const fs::path old = folder.path() / archive_file_name(archived_files(folder).back());
   const fs::path first = folder.path() / archive_file_name(6);
   write_file(first, "");

@@ -39,7 +39,7 @@ class ReleasedAccounts : public testing::Test {
   }
 
   [[nodiscard]] fs::path accounts_file() const {
-    return fs::directory_iterator(archive)->path() / "accounts";
+    return archive / history_folder_name(archived_histories(Directory(archive)).at(0)) / "accounts";
   }
 
   static constexpr const char* at_the_end =
@@ -97,9 +97,9 @@ TEST_F(ReleasedAccounts, KeepLaterRevocationsAndKeys) {
 
 TEST_F(ReleasedAccounts, KeepARevocationOfALaterHistory) {
   EXPECT_THAT(restore(with_second_history),
-              testing::AllOf(warns("went on as history"),
-                             warns("kept: second-leaver was revoked in history"),
-                             warns("undone: second-joiner was added in history")));
+              testing::AllOf(ends_short("went on as history"),
+                             ends_short("kept: second-leaver was revoked in history"),
+                             ends_short("undone: second-joiner was added in history")));
   EXPECT_EQ(accounts_in(target), "admin offline-joiner online-joiner stayer");
 }
 
@@ -108,7 +108,7 @@ TEST_F(ReleasedAccounts, NameWhatALaterHistoryLacksIfItsLogIsGone) {
     if (!fs::exists(archive / folder.filename())) fs::remove(folder / "00000000000000000007.log");
   }
   EXPECT_THAT(restore(with_second_history),
-              warns("second-leaver may have been revoked in history"));
+              ends_short("second-leaver may have been revoked in history"));
 }
 
 TEST_F(ReleasedAccounts, ThatAreDamagedOrMissingAreReported) {

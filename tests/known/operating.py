@@ -23,6 +23,18 @@ def restore(folder, **options):
     return cli("restore", "backup", folder, "--archive", "archive", **options)
 
 
+def restore_short(folder, **options):
+    """From a backup that a later history's commits have left behind."""
+    done = restore(folder, **options)
+    assert done.returncode == 23 and "went on as history" in done.stderr, done
+
+
+def remove_tenures(archive="archive"):
+    """Release 0.3 did not record who had the archive."""
+    for tenure in Path(archive).glob("tenure-*"):
+        tenure.unlink()
+
+
 def serve_instead(server, folder, *flags):
     """At the same address."""
     server.stop()

@@ -3,20 +3,20 @@
 from pathlib import Path
 
 from harness import Fault, make_objects, read, succeed
-from operating import archived, restore, serve_instead
+from operating import archived, restore, restore_short, serve_instead
 
 
 def test_two_restores_draw_alike():
     server, unlucky = archived(), Fault("same-luck").begin().launcher
 
-    def create_after_a_restore(name):
+    def create_after_a_restore(name, restoring):
         server.stop()
-        succeed(restore(name, launcher=unlucky))
+        restoring(name, launcher=unlucky)
         server.launcher = unlucky
         serve_instead(server, name, "--archive", Path("archive").resolve())
         with server.connect() as db:
             return make_objects(db, data=name.encode())[0]
 
-    discarded = create_after_a_restore("first")
-    create_after_a_restore("second")
+    discarded = create_after_a_restore("first", lambda *it, **how: succeed(restore(*it, **how)))
+    create_after_a_restore("second", restore_short)
     assert (found := read(server.connect(), discarded)) is None, f"the old id names {found}"

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from harness import Server, attempt, cli, succeed
-from operating import archived, put, restore, serve_instead
+from operating import archived, put, remove_tenures, restore, serve_instead
 
 
 def test_that_revoked_an_account_then():
@@ -14,8 +14,10 @@ def test_that_revoked_an_account_then():
     succeed(cli("backup", "second", "--url", succeed(cli("url", "spare"))))
     succeed(cli("user", "revoke", "spare", "ann"))
     trial.stop()
+    remove_tenures("its-own")
     succeed(attempt("cp", "-aT", "its-own", "archive"))  # As 0.3.0 would have left it.
     put(live, "confirmed")
     live.kill()
+    remove_tenures()
     restore("restored")
     assert "ann" in succeed(cli("user", "list", "restored")), "the rehearsal's revocation is kept"

@@ -78,7 +78,8 @@ def test_nf6_none_is_made_from_a_history_that_cannot_be_read():
     server = Server("--archive", Path("archive").resolve())
     succeed(server.cli("backup", "backup"))
     succeed(cli("restore", "backup", "trial", *server.flags))
-    [history] = Path("archive").iterdir()
+    [history] = filter(Path.is_dir, Path("archive").iterdir())
+    tenures = set(Path("archive").glob("tenure-*"))
     os.chown(history, 65534, -1)
     trial = Server()
     trial.stop()
@@ -87,4 +88,4 @@ def test_nf6_none_is_made_from_a_history_that_cannot_be_read():
     background(trial.start)
     assert within(HANG_TIME, lambda: "nobody is served" in trial.log()), trial.log()
     trial.kill()
-    assert not list(Path("archive").glob("*/*-replaced-by-*"))
+    assert set(Path("archive").glob("tenure-*")) == tenures

@@ -1,23 +1,30 @@
 """The newest restore may serve with its database's archive."""
 
-import time
 from pathlib import Path
 
-from harness import cli, succeed
-from operating import archived, put, replace_by_a_restore, restore, serve_instead, starts_on
+from harness import another_machine, cli, succeed
+from operating import (
+    archived,
+    put,
+    remove_tenures,
+    replace_by_a_restore,
+    restore_short,
+    serve_instead,
+    starts_on,
+)
 
 
 def test_that_an_earlier_release_made():
+    """Its number cannot be told from a discarded folder's, so it needs an operator's word."""
     replace_by_a_restore(server := archived())
-    succeed(restore("second"))
-    Path("second/generation").write_text(f"{time.time_ns() // 10**6}\n")
-    for file in (
-        Path("second/lineage"),
-        Path("second/descent"),
-        Path("second/unserved"),
-        *Path("archive").glob("*/generation"),
-    ):
-        file.unlink(missing_ok=True)  # As 0.3.0 would have left it.
+    restore_short("second")
+    remove_tenures()
+    Path("second/lineage").unlink()  # As 0.3.0 would have left it.
+    Path("second/generation").write_text("2000\n")
+    another_machine()
+    assert not starts_on(server, "second", *server.flags)
+    assert "strake adopt" in server.log(), server.log()
+    succeed(cli("adopt", "second", "--current"))
     assert starts_on(server, "second", *server.flags), server.log()
 
 

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from harness import Server, attempt, succeed
-from operating import archived, put, restore, serve_instead, starts_on
+from operating import archived, put, remove_tenures, restore, serve_instead, starts_on
 
 
 def test_while_the_other_runs():
@@ -19,6 +19,7 @@ def test_while_the_other_runs():
     one.stop()
     other.stop()
     succeed(attempt("cp", "-aT", "spare", "archive"))  # As 0.3.0 would have left it.
+    remove_tenures()
     Path("spare").rename("gone")
     Path("spare").symlink_to("archive")
     one.start()

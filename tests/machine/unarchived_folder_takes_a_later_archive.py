@@ -18,7 +18,7 @@ def test_of_an_earlier_restore(first_flags=()):
     serve_instead(server, "second", *flags)
     succeed(server.cli("backup", "later"))
     put(server, "confirmed")
-    require(within(HANG_TIME, lambda: list(Path("archive").glob("*/generation"))), "a generation")
+    require(within(HANG_TIME, lambda: list(Path("archive").glob("tenure-*"))), "a generation")
     if starts_on(server, "first", *flags):
         found = succeed(server.cli("get", "part"))
         barred = not starts_on(server, "second", *flags)

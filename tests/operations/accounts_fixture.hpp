@@ -29,6 +29,10 @@ inline Ran revoke(const fs::path& folder, const std::string& name) {
 inline testing::Matcher<Ran> warns(const std::string& words) {
   return testing::AllOf(testing::Field(&Ran::code, 0), testing::Field(&Ran::err, HasSubstr(words)));
 }
+// For a restore that a later history's commits have left behind.
+inline testing::Matcher<Ran> ends_short(const std::string& words) {
+  return fails(incomplete, words);
+}
 inline testing::Matcher<Ran> is_silent() {
   return testing::AllOf(testing::Field(&Ran::code, 0), testing::Field(&Ran::err, ""));
 }

@@ -9,12 +9,11 @@ namespace {
 class LaterHistory : public Archive {
  protected:
   // Commits, and stops the server. Returns what a restore must then say.
-  [[nodiscard]] testing::Matcher<Ran> go_on() {
+  [[nodiscard]] std::string go_on() {
     const CommitNumber last = write("in the later history");
     const std::string history = history_folder().filename();
     server.stop();
-    return fails(Exit{},
-                 "went on as history " + history + ", to its commit " + std::to_string(last) + " ");
+    return "went on as history " + history + ", to its commit " + std::to_string(last) + " ";
   }
 };
 
@@ -22,8 +21,8 @@ TEST_F(LaterHistory, IsNamedAfterARestore) {
   const CommitNumber first = write("first");
   replace_database({"restore", "--archive", archive, backup});
   const auto names_it = go_on();
-  EXPECT_THAT(restore(), names_it);
-  EXPECT_THAT(restore_until(std::to_string(first)), names_it);
+  EXPECT_THAT(restore(), fails(incomplete, names_it));
+  EXPECT_THAT(restore_until(std::to_string(first)), fails(Exit{}, names_it));
 }
 
 TEST_F(LaterHistory, IsNamedAfterAnAdoption) {
@@ -31,7 +30,7 @@ TEST_F(LaterHistory, IsNamedAfterAnAdoption) {
   ASSERT_THAT(run_strake({"adopt", server.folder(), "--new-history"}), succeeds());
   server.start();
   const auto names_it = go_on();
-  EXPECT_THAT(restore(), names_it);
+  EXPECT_THAT(restore(), fails(incomplete, names_it));
 }
 
 TEST_F(LaterHistory, IsNamedWhenItsFilesAreGone) {
@@ -39,7 +38,7 @@ TEST_F(LaterHistory, IsNamedWhenItsFilesAreGone) {
   const fs::path folder = history_folder();
   const auto names_it = go_on();
   fs::remove(newest_file_in(folder));
-  EXPECT_THAT(restore(), names_it);
+  EXPECT_THAT(restore(), fails(incomplete, names_it));
 }
 
 TEST_F(LaterHistory, IsNamedWithoutItsEndWhenItsNewestFileHasNoCommit) {
@@ -51,12 +50,13 @@ TEST_F(LaterHistory, IsNamedWithoutItsEndWhenItsNewestFileHasNoCommit) {
   server.stop();
   fs::remove(folder / archive_end_name);
   const std::string history = folder.filename();
-  EXPECT_THAT(restore(), fails(Exit{}, history + ", to its commit " + std::to_string(last) + " "));
+  EXPECT_THAT(restore(),
+              fails(incomplete, history + ", to its commit " + std::to_string(last) + " "));
 
   std::vector<CommitNumber> earlier = archived_files(Directory(folder));
   earlier.pop_back();
   for (const CommitNumber file : earlier) fs::remove(folder / archive_file_name(file));
-  EXPECT_THAT(restore(), fails(Exit{}, "cannot know whether history " + history));
+  EXPECT_THAT(restore(), fails(incomplete, "cannot know whether history " + history));
 }
 
 TEST_F(LaterHistory, KE7KeepsItsUrlsThroughAnotherRestoreUntilTheKeysAreReplaced) {
@@ -78,10 +78,8 @@ TEST_F(LaterHistory, KE7KeepsItsUrlsThroughAnotherRestoreUntilTheKeysAreReplaced
 TEST_F(LaterHistory, KE9IsFollowedByAClustersClientsThoughItsClockIsBehind) {
   replace_database({"restore", "--archive", archive, backup});
   ASSERT_THAT(ask({"backup", target}), succeeds());
-  const fs::path noted = history_folder() / "generation";
   net::Url url = net::Url::parse(server.url());
   url.cluster = lineage_of(Directory(server.folder())).generation;
-  EXPECT_TRUE(eventually([&] { return fs::exists(noted); }));
 
   const Faults faults;
   faults.turn_on("clock", -3600);
@@ -103,7 +101,9 @@ TEST_F(LaterHistory, IsNotNamedWithoutCommits) {
   replace_database({"restore", "--archive", archive, backup});
   ASSERT_TRUE(caught_up());
   server.stop();
-  EXPECT_EQ(restore().err, "");
+  const Ran restored = restore();
+  EXPECT_THAT(restored, succeeds());
+  EXPECT_EQ(restored.err, "");
 }
 
 TEST_F(LaterHistory, NamesNeitherAnEarlierOneNorAnotherDatabase) {
@@ -116,7 +116,9 @@ TEST_F(LaterHistory, NamesNeitherAnEarlierOneNorAnotherDatabase) {
     ASSERT_THAT(run_at(other.url(), {"put", "note"}, std::to_string(run)), succeeds());
   }
   other.stop();
-  EXPECT_EQ(restore().err, "");
+  const Ran restored = restore();
+  EXPECT_THAT(restored, succeeds());
+  EXPECT_EQ(restored.err, "");
 }
 
 }  // namespace

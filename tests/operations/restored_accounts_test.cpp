@@ -534,10 +534,10 @@ TEST_F(RestoredAccounts, KnowAHistoryThatReplacedEverythingAndHasLostItsFirstFil
   ASSERT_THAT(run_at(url, {"backup", scratch.path() / "second"}), succeeds());
   server.stop();
   fs::remove(first);
-  EXPECT_THAT(restore(), testing::AllOf(warns("kept: admin was revoked in history"),
-                                        warns("the keys were replaced in history"),
-                                        warns("undone: chief was added in history"),
-                                        warns("no administrator remains")));
+  EXPECT_THAT(restore(), testing::AllOf(ends_short("kept: admin was revoked in history"),
+                                        ends_short("the keys were replaced in history"),
+                                        ends_short("undone: chief was added in history"),
+                                        ends_short("no administrator remains")));
   EXPECT_EQ(accounts_in(target), "");
   EXPECT_TRUE(has_the_present_key());
 }
@@ -581,7 +581,8 @@ TEST_F(LateAccounts, ALaterHistoryCountsThoughItsClockIsBehind) {
   EXPECT_THAT(revoke(server.folder(), "leaver"), is_silent());
   write("an hour before the backup");
   ASSERT_TRUE(caught_up());
-  EXPECT_THAT(restore(), testing::AllOf(warns("went on as history"), warns("kept: leaver")));
+  EXPECT_THAT(restore(),
+              testing::AllOf(ends_short("went on as history"), ends_short("kept: leaver")));
   EXPECT_EQ(accounts_in(target), "admin");
 }
 

@@ -18,7 +18,8 @@ class Takeover : public FaultyArchive {
   }
 
   void restore_later() const {
-    EXPECT_THAT(run_strake({"restore", backup, later.folder(), "--archive", archive}), succeeds());
+    const Ran restored = run_strake({"restore", backup, later.folder(), "--archive", archive});
+    EXPECT_THAT(restored, testing::AnyOf(succeeds(), fails(incomplete, "a later history")));
   }
 
   void adopt_later() const {
@@ -52,16 +53,28 @@ class Takeover : public FaultyArchive {
   [[nodiscard]] std::vector<fs::path> records() const {
     std::vector<fs::path> found;
     for (const fs::path& file : fs::recursive_directory_iterator(archive)) {
-      if (file.filename().string().find("-replaced-by-") != std::string::npos)
-        found.push_back(file);
+      if (file.filename().string().starts_with("tenure-")) found.push_back(file);
     }
     EXPECT_FALSE(found.empty());
     return found;
   }
 
-  // Leaves the archive as release 0.3 would have.
+  // Leaves the archive and both folders as release 0.3 would have. The later has the higher number.
   void remove_records() const {
     for (const fs::path& record : records()) fs::remove(record);
+    fs::remove(server.folder() / "lineage");
+    if (fs::remove(later.folder() / "lineage")) write_file(later.folder() / "generation", "2000\n");
+    move_to_another_machine();
+  }
+
+  // Likewise for release 0.4, which recorded that one history had replaced the other.
+  void record_as_release_0_4(const std::string& replaced, const std::string& successor) const {
+    remove_records();
+    const std::string record = replaced + "-replaced-by-" + successor;
+    for (const std::string& history : {replaced, successor}) {
+      write_file(archive / history / record, "");
+      write_file(archive / history / "generation", "3000\n");
+    }
   }
 
   // Restores the backup in place of the later history, serves that, and gives its name.
@@ -69,9 +82,6 @@ class Takeover : public FaultyArchive {
     fs::remove_all(later.folder());
     restore_later();
     std::string history = serve_later();
-    EXPECT_TRUE(eventually([&] {
-      return exists(archive / history / "generation") || exists(target / history / "generation");
-    }));
     later.stop();
     return history;
   }
@@ -149,6 +159,57 @@ TEST_F(Takeover, KA3ThatWasNotRecordedBarsOnlyAFolderThatHasNotGoneOnSince) {
   EXPECT_TRUE(healthy());
 }
 
+TEST_F(Takeover, ThatRelease04RecordedBarsTheEarlierFolderAndAdmitsTheLater) {
+  server.stop();
+  const std::string history = go_on_anew();
+  record_as_release_0_4(earlier_archive.filename(), history);
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(server, halted, "went on as history " + history));
+  serve_later();
+  later.stop();
+  ASSERT_THAT(keep_the_earlier(), succeeds());
+  server.start();
+  EXPECT_TRUE(healthy());
+  server.stop();
+  expect_refusal(later, halted, earlier_archive.filename());
+}
+
+TEST_F(Takeover, ThatRelease04UndidBarsTheLaterFolderThoughItsNumberIsHigher) {
+  server.stop();
+  const std::string history = go_on_anew();
+  record_as_release_0_4(history, earlier_archive.filename());
+  server.start();
+  EXPECT_TRUE(healthy());
+  server.stop();
+  expect_refusal(later, halted, earlier_archive.filename());
+}
+
+TEST_F(Takeover, IsNotMadeByADiscardedFolderThatRelease03Dissolved) {
+  server.stop();
+  go_on_anew();
+  fs::remove_all(server.folder());
+  fs::rename(later.folder(), server.folder());
+  for (ServerProcess* each : {&server, &later}) each->set_flags({"--archive", target});
+  const std::string newest = go_on_anew();
+  for (const fs::path& file : fs::directory_iterator(target)) {
+    if (file.filename().string().starts_with("tenure-")) fs::remove(file);
+  }
+  remove_records();
+  write_file(server.folder() / "generation", "9000\n");
+  serve_later();  // The upgrade.
+  later.stop();
+  expect_refusal(server, halted, "went on as history " + newest);
+}
+
+TEST_F(Takeover, OfAnArchiveOfRelease04IsMadeByARestoreOfAnEarlierBackup) {
+  server.stop();
+  const std::string history = go_on_anew();
+  record_as_release_0_4(earlier_archive.filename(), history);
+  fs::remove_all(server.folder());
+  fs::rename(later.folder(), server.folder());
+  const std::string newest = go_on_anew();
+  expect_refusal(server, halted, "went on as history " + newest);
+}
+
 TEST_F(Takeover, KA3StopsAServerThatHadLostItsLocks) {
   restore_later();
   server.freeze();
@@ -201,8 +262,9 @@ TEST_F(Takeover, MF2IsRecordedThoughNoFileCanBeGivenBytes) {
   restore_later();
   later.start();
   later.kill();
-  for (const fs::path& record : records()) EXPECT_TRUE(fs::is_empty(record));
+  for (const fs::path& record : records()) fs::resize_file(record, 0);
   expect_refusal(server, halted, "went on as history");
+  EXPECT_NO_THROW(later.start());
 }
 
 TEST_F(Takeover, MF3AnAccountCanBeRevokedWhileTheServerWaits) {
@@ -235,7 +297,7 @@ TEST_F(Takeover, MF6ShowsThatACopyLacksTheLaterHistory) {
   later.stop();
   fs::remove_all(archive / history);
   EXPECT_THAT(run_strake({"verify", archive}), fails(corrupt, history));
-  EXPECT_THAT(restore(), warns("went on as history " + history));
+  EXPECT_THAT(restore(), ends_short("went on as history " + history));
 }
 
 TEST_F(Takeover, MF14IsRefusedToATrialThatAnEarlierReleaseLetIn) {
@@ -248,7 +310,10 @@ TEST_F(Takeover, MF14IsRefusedToATrialThatAnEarlierReleaseLetIn) {
   server.start();
   ASSERT_TRUE(healthy());
   fs::rename(target, archive / history);
-  expect_refusal(later, copied_folder, "is running");
+  expect_refusal(later, halted, earlier_archive.filename());
+  EXPECT_THAT(run_strake({"adopt", later.folder(), "--current"}),
+              fails(copied_folder, "is running"));
+  EXPECT_TRUE(healthy());
 }
 
 TEST_F(Takeover, MF14LeavesOutWhatATrialRevokedUnderAnEarlierRelease) {
@@ -307,16 +372,20 @@ TEST_F(Takeover, IsNotMadeByTheFirstOfTwoRestoresAtTheArchiveOfTheSecond) {
   const std::string newest = go_on_anew();
   expect_refusal(server, halted, "went on as history " + newest);
   for (const char* mark : {"superseded", "behind"}) ASSERT_TRUE(fs::remove(server.folder() / mark));
-  fs::remove(target / newest / "generation");  // As release 0.3 left it (NF3).
+  for (const fs::path& file : fs::directory_iterator(target)) {  // As release 0.3 left it (NF3).
+    if (file.filename().string().starts_with("tenure-")) fs::remove(file);
+  }
   expect_refusal(server, halted, "went on as history " + newest);
 }
 
-TEST_F(Takeover, NF2IsMadeByARestoreThatWasNeverServedThoughALaterOneWas) {
+TEST_F(Takeover, NeedsAnOperatorsWordForARestoreThatKnowsNothingOfTheHolder) {
   server.stop();
   fs::remove_all(server.folder());
   restore_later();
   fs::rename(later.folder(), server.folder());
-  go_on_anew();
+  const std::string holder = go_on_anew();
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(server, halted, "went on as history " + holder));
+  ASSERT_THAT(keep_the_earlier(), succeeds());
   EXPECT_NO_THROW(server.start());
 }
 
@@ -329,7 +398,7 @@ TEST_F(Takeover, NF4ByATrialOfAnEarlierHistoryCanBeGivenUp) {
   ASSERT_THAT(revoke(later.folder(), "ann"), is_silent());
   ASSERT_NO_FATAL_FAILURE(expect_refusal(server, halted, trial));
   ASSERT_THAT(keep_the_earlier(), succeeds());
-  EXPECT_THAT(restore(), warns(trial));
+  EXPECT_THAT(restore(), ends_short(trial));
   EXPECT_EQ(accounts_in(target), "admin ann");
 }
 
@@ -353,7 +422,7 @@ TEST_F(Takeover, MH5OutlastsThePruningOfAReplacedHistory) {
   const std::string newest = go_on_anew();
   fs::remove_all(archive / pruned);
   EXPECT_THAT(run_strake({"verify", archive}), succeeds());
-  EXPECT_THAT(restore(), warns(pruned + ", of which this archive has nothing")) << "NF10";
+  EXPECT_THAT(restore(), ends_short(pruned + ", of which this archive has nothing")) << "NF10";
   fs::create_directory(archive / pruned);
   expect_refusal(server, halted, "went on as history " + newest);
 }

@@ -6,9 +6,17 @@
 
 #include "archive/mark.hpp"
 #include "files/slot_file.hpp"
+#include "model/lineage.hpp"
 
 namespace strake {
 namespace {
+
+// Both are of one history, so no lineage could excuse the folder.
+bool lacks(const CopyState& folder, const Position& archived) {
+  return judge_copy(folder, {.position = archived}) == Currency::behind;
+}
+
+}  // namespace
 
 // The end is forced before a commit that waits for the archive is confirmed.
 std::optional<ArchiveEnd> readable_end(const Directory& folder) {
@@ -20,8 +28,6 @@ std::optional<ArchiveEnd> readable_end(const Directory& folder) {
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 Readable last_readable(const Directory& folder, std::uint64_t history,
                        std::span<const CommitNumber> files) {
@@ -55,9 +61,10 @@ ForeignArchive::ForeignArchive(const Directory& folder)
                         folder.path().string())) {}
 
 void require_own_commit(const Directory& folder, CommitId commit, std::span<const Epoch> epochs) {
-  const bool of_this_run = commit.number > epochs.back().after;
-  if (commit.contradicts({commit.number, epoch_of(commit.number, epochs)}) ||
-      (of_this_run && commit.epoch == 0)) {
+  // The running epoch may have made any number of commits, and each of those names it.
+  const CopyState own{.epochs = {epochs.begin(), epochs.end()},
+                      .commit = commit.epoch == 0 ? epochs.back().after : commit.number};
+  if (lacks(own, {.commit = commit.number, .commit_epoch = commit.epoch})) {
     throw ForeignArchive(folder, commit.number);
   }
 }
@@ -72,7 +79,10 @@ void require_confirmed_commits(const Directory& folder, std::uint64_t history,
 }
 
 void require_own_change(const Directory& folder, AccountsMark change, AccountsMark own) {
-  if (change.revision > own.revision || change.contradicts(own)) throw ForeignArchive(folder);
+  if (lacks({.accounts_revision = own.revision}, {.accounts_revision = change.revision}) ||
+      change.contradicts(own)) {
+    throw ForeignArchive(folder);
+  }
 }
 
 void require_confirmed_accounts(const Directory& folder, AccountsMark own) {
@@ -99,37 +109,7 @@ void require_marked_commit(const Directory& folder, CommitNumber last) {
     marked = ArchiveMark::read(folder).commit;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the start writes it anew.
   }
-  if (marked > last) throw ForeignArchive(folder, marked, "knows of");
-}
-
-// An adopted history may begin by repeating some of the commits that `epochs` made.
-bool began_after(const Directory& archive, std::uint64_t history, std::uint64_t earlier,
-                 const std::string& origin, std::span<const Epoch> epochs) {
-  const Directory folder(archive.path() / history_folder_name(history));
-  const auto end = readable_end(folder);
-  const auto last_served = readable_end(Directory(archive.path() / history_folder_name(earlier)));
-  if (!end || !last_served || end->time <= last_served->time) return false;
-  bool related = false;
-  bool later = false;
-  for (const CommitNumber file : archived_files(folder)) {
-    ArchiveFileReader reader(folder, history, file);
-    reader.drop_leading_parts();
-    while (const auto record = reader.next()) {
-      const auto* change = std::get_if<AccountRecord>(&*record);
-      const auto* commit = std::get_if<WholeCommit>(&*record);
-      if (change != nullptr && !related) {  // A restore logs the accounts after its commits.
-        Accounts accounts;
-        apply_record(accounts, *change);
-        if (accounts.server.origin != origin) return false;
-        related = true;
-      } else if (commit != nullptr && reader.through().epoch != epoch_of(commit->number, epochs)) {
-        if (commit->time <= last_served->time) return false;
-        later = true;
-      }
-      if (related && later) return true;
-    }
-  }
-  return false;
+  if (lacks({.commit = last}, {.commit = marked})) throw ForeignArchive(folder, marked, "knows of");
 }
 
 }  // namespace strake

@@ -2,8 +2,8 @@
 #include "archive/format.hpp"
 #include "store/store.hpp"
 
-// Finds whether an archive proves a database to be an old copy. `epochs` are the database's, and
-// the last is the running one.
+// Gives judge_copy() the position that an archive has of a database's own history. `epochs` are the
+// database's, and the last is the running one.
 namespace strake {
 
 // The archive has a commit or a change to the accounts that the database lacks, or has made
@@ -14,6 +14,9 @@ class ForeignArchive : public Error {
   // For a change to the accounts.
   explicit ForeignArchive(const Directory& folder);
 };
+
+// Nothing if it is missing, blank or cannot be read.
+[[nodiscard]] std::optional<ArchiveEnd> readable_end(const Directory& folder);
 
 // How far some files go, for all that can be read of them.
 struct Readable {
@@ -43,12 +46,6 @@ void require_confirmed_accounts(const Directory& folder, AccountsMark own);
 // Both commits and changes, but this throws DiskError unless it could read how far they go.
 void require_known_end(const Directory& folder, std::uint64_t history,
                        std::span<const Epoch> epochs, AccountsMark accounts);
-
-// Whether `history` has that `origin`, and by the clocks made all its commits after `earlier`, the
-// database's, was last served with the archive. Throws Error.
-[[nodiscard]] bool began_after(const Directory& archive, std::uint64_t history,
-                               std::uint64_t earlier, const std::string& origin,
-                               std::span<const Epoch> epochs);
 
 // Throws ForeignArchive if the mark shows a commit after a stopped database's `last`.
 void require_marked_commit(const Directory& folder, CommitNumber last);

@@ -14,6 +14,7 @@
 #include "folder/inherited_accounts.hpp"
 #include "folder/kinds.hpp"
 #include "folder/member_file.hpp"
+#include "folder/takeover.hpp"
 #include "net/crypto.hpp"
 #include "net/tls.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -70,16 +71,6 @@ void require_no_database(const fs::path& path) {
   if (!find_database(path)) return;
   throw WrongFolder(
       fmt::format("{} holds a database; serve it, or choose another folder", path.string()));
-}
-
-// If release 0.3 made it, only its blank address says that it has never been served.
-void note_unserved_restore(const Directory& database) {
-  if (!database.contains(generation_file) || database.contains(Descent::file_name)) return;
-  try {
-    PosixDisk disk(database, PosixDisk::Access::peek);
-    note_unserved(database, storage::read_root(disk).identity.history);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it then passes for one that has.
-  }
 }
 
 // So that the next try finds the folder as this one did. The store's folders were empty, and have
@@ -140,8 +131,7 @@ void Folder::complete(const Directory& folder, const Keys& keys) {
 
 std::vector<std::string> Folder::completing_files() {
   std::vector<std::string> names;
-  for (const char* name : {lineage_file, generation_file, Descent::file_name, unserved_file,
-                           address_file, keys_file}) {
+  for (const char* name : {lineage_file, address_file, keys_file}) {
     names.insert(names.end(), {name, draft_of(name)});
   }
   return names;
@@ -152,6 +142,7 @@ std::vector<std::string> Folder::own_files() {
       accounts_file,           newest_accounts_file, upgraded_file,           behind_file,
       superseded_file,         archive_link_file,    ArchiveState::file_name, MemberFile::name,
       ArchiveBefore::file_name};
+  std::ranges::copy(numbering_files, std::back_inserter(names));
   std::ranges::copy(completing_files(), std::back_inserter(names));
   return names;
 }
@@ -293,7 +284,6 @@ std::unique_ptr<PrivateFile> Folder::announce(const net::Address& address) const
   // On some file systems even overwriting fails when the disk is full.
   const std::string line = address.to_string() + '\n';
   const std::string last = read_needed_file(directory_, address_file);
-  if (last == "\n") note_unserved_restore(directory_);
   if (!last.starts_with(line)) file->write(line);
   file->lock();
   return file;
@@ -322,18 +312,17 @@ void Folder::mark_superseded(const fs::path& folder) const {
 std::string Folder::advice_if_superseded() const {
   return fmt::format(
       "{0} is an old disk. Serve the later history's folder, or restore a backup of it. To give "
-      "that history up and keep this one, stop its server and run `strake adopt {0} --current`",
-      path().string());
+      "that history up and keep this one, stop its server and run `strake {1}`",
+      path().string(),
+      MemberFile::is_in(directory_) ? "cluster force " + path().string()
+                                    : fmt::format("adopt {} --current", path().string()));
 }
 
-// If the archive is out of reach, the first start that reaches it is refused again.
 void Folder::take_back_archive(std::uint64_t history) const {
   const fs::path folder = read_needed_file(directory_, superseded_file);
   // Another history's data may have been copied over this folder's.
   if (folder.filename() != history_folder_name(history)) return;
-  if (const auto archive = Directory::find(folder.parent_path())) {
-    take_archive_back(*archive, pedigree_of(directory_, history, accounts()));
-  }
+  take_archive_back(*this, history, folder.parent_path());
 }
 
 void Folder::require_current() const {
@@ -360,7 +349,10 @@ void Folder::adopt(bool new_history) const {
   directory_.force_path();
   const auto history = new_history ? std::optional(net::random_number()) : std::nullopt;
   const std::uint64_t found = storage::read_root(disk).identity.history;
-  const Generation generation = history ? renew_lineage(directory_, origin()).generation : 0;
+  if (history) {
+    std::ignore = renew_lineage(directory_, origin(),
+                                lineages_in_archive(*this, found, read_link(directory_).archive));
+  }
   Store::adopt(disk, history);
   // A server of 0.1 may have given an archive files, but none of this history.
   if (history && is_inherited() && !ArchiveState::is_in(directory_)) {
@@ -380,13 +372,6 @@ void Folder::adopt(bool new_history) const {
     file.force();
   }
   if (directory_.remove(behind_file)) directory_.force();
-  if (!history) return;
-  Descent descent = Descent::of(directory_, found);
-  descent.adopted_from.push_back(std::exchange(descent.history, *history));
-  try {
-    begin_history(directory_, std::move(descent), generation);
-  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): it then passes for an older one.
-  }
 }
 
 std::optional<net::Address> Folder::announced() const {

@@ -94,7 +94,7 @@ class ArchiveInquiry {
     } catch (const DiskError&) {
       return;  // It is not needed, and the archiver reports it.
     }
-    std::ignore = take_archive_over(*archive, pedigree_);
+    take_archive_over(*archive, pedigree_);
   }
 
   // Whether it is known to have files. A restore that was given none may follow their loss.
@@ -111,10 +111,7 @@ class ArchiveInquiry {
       if (needed) require_mounted(folder_.directory(), path, state_.history, of_its_own);
       const Directory archive(path);
       own = archive.find_child(history_folder_name(state_.history));
-      require_no_unrecorded_successor(archive, pedigree_, epochs_, state_.later_history);
-      if (path == named_ || (own && !(named_ && is_offshoot(archive, pedigree_)))) {
-        require_live(archive, pedigree_);
-      }
+      if (own || path == named_) require_live(archive, pedigree_);
       if (own) require_known_end(*own, state_.history, epochs_, accounts_);
       if (own) require_marked_commit(*own, epochs_.back().after);
     } catch (const ForeignArchive& proof) {

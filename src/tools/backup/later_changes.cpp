@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "archive/succession.hpp"
+#include "archive/earlier_takeovers.hpp"
 #include "backup/dating.hpp"
-#include "folder/generation.hpp"
 
 namespace strake::backup {
 namespace {
@@ -35,30 +34,22 @@ bool has_only_a_restore(const ArchiveReader& other) {
   return other.end() && other.first_epoch() == other.end()->through.epoch;
 }
 
-std::optional<ArchiveReader::DatedCommit> last_commit_of(const ArchiveReader& archive,
-                                                         std::vector<std::string>& warnings) {
-  try {
-    return archive.last_commit();
-  } catch (const Error& error) {
-    warnings.push_back(fmt::format("it cannot know whether history {} has later commits: {}",
-                                   history_folder_name(archive.history()), error.what()));
-    return std::nullopt;
-  }
-}
-
 // Release 0.3 let a trial into the archive, and recorded nothing. It shows by its source going on,
 // both past the commit that was restored and past all that the trial did.
 bool was_outlived(const Directory& archive, const ArchiveReader& trial, const Accounts& accounts,
                   const ArchiveReader& source) {
   const auto& sources = accounts.server.sources;
   if (sources.empty() || sources.back().history != source.history() || !trial.end() ||
-      !successors_of(archive, source.history()).empty()) {
+      !earlier_takeovers::successors(archive, source.history()).empty()) {
     return false;
   }
-  std::vector<std::string> doubts;  // Then its revocations are kept.
-  const auto last = last_commit_of(source, doubts);
-  return last && last->number > sources.back().commit &&
-         last->time > std::max(trial.end()->time, accounts.changed);
+  try {
+    const auto last = source.last_commit();
+    return last && last->number > sources.back().commit &&
+           last->time > std::max(trial.end()->time, accounts.changed);
+  } catch (const Error&) {
+    return false;  // Its revocations are then kept.
+  }
 }
 
 std::optional<Accounts> first_accounts(const ArchiveReader& archive) {
@@ -94,17 +85,6 @@ std::vector<Extent> readable_extents(const Directory& folder, std::uint64_t hist
   return extents;
 }
 
-void name_missing_successors(const std::filesystem::path& archive, std::uint64_t history,
-                             std::vector<std::string>& warnings) {
-  for (const std::uint64_t later : successors_of(Directory(archive), history)) {
-    if (exists(archive / history_folder_name(later))) continue;
-    warnings.push_back(fmt::format(
-        "the database went on as history {}, of which this archive has nothing. This restore "
-        "lacks its commits, and its changes to the accounts",
-        history_folder_name(later)));
-  }
-}
-
 }  // namespace
 
 LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveReader& own,
@@ -125,22 +105,22 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
     }
   };
   doubting([&] {
-    for (const std::uint64_t history : archived_histories(Directory(archive))) {
-      if (history == backup.inventory.history) continue;
+    const Directory folders(archive);
+    const Tenures tenures(folders, own.history(), accounts_.server.origin);
+    for (const std::uint64_t history : archived_histories(folders)) {
+      if (history == own.history()) continue;
       doubting([&] {
         const auto other = ArchiveReader::open(archive, history);
-        auto span = other ? look_at(*other) : std::nullopt;
-        if (!span) return;
-        const Pedigree later = Pedigree::of(history, span->newest);
-        const bool left = was_given_up(Directory(archive), later, own.history()) ||
-                          was_outlived(Directory(archive), *other, span->newest, own);
-        (left ? given_up : spans).push_back(*std::move(span));
+        auto span = other ? look_at(*other, own, tenures) : std::nullopt;
+        if (span) (span->given_up ? given_up : spans).push_back(*std::move(span));
       });
     }
+    name_missing_successors(tenures);
+    predecessors_.lineages = lineages_in(folders, Pedigree::of(own.history(), accounts_));
   });
-  doubting([&] { name_missing_successors(archive, own.history(), histories_); });
   // In order, since each may have replaced the keys that the one before it made.
-  std::ranges::sort(spans, {}, [](const Span& span) { return span.newest.changed; });
+  std::ranges::sort(spans, {},
+                    [](const Span& span) { return std::pair(span.depth, span.newest.changed); });
   spans.insert(spans.begin(), {accounts_, newest_accounts(own, restored, doubts_).value()});
   for (const Span& span : spans) {
     keep_revocations(span);
@@ -158,7 +138,6 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
 void LaterChanges::note_predecessor(std::uint64_t history) {
   try {
     const Directory folder(archive_ / history_folder_name(history));
-    predecessors_.lineages.push_back(lineage_of(folder));
     std::vector<Extent>& extents = predecessors_.extents.emplace_back();
     for (auto files = archived_files(folder); !files.empty() && extents.empty(); files.pop_back()) {
       extents = readable_extents(folder, history, files.back());
@@ -167,17 +146,56 @@ void LaterChanges::note_predecessor(std::uint64_t history) {
   }
 }
 
+void LaterChanges::name_missing_successors(const Tenures& tenures) {
+  const std::uint64_t own = backup_.inventory.history;
+  for (const auto later : successors_of(Directory(archive_), own, accounts_.server.origin)) {
+    if (ArchiveReader::open(archive_, later)) continue;
+    histories_.push_back(fmt::format(
+        "the database went on as history {}, of which this archive has nothing. This restore "
+        "lacks its commits, and its changes to the accounts",
+        history_folder_name(later)));
+    lacks_commits_ |= !tenures.went_back_from(later);
+  }
+}
+
 // Nothing unless it is a later history of this database.
-std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& other) {
+std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& other,
+                                                        const ArchiveReader& own,
+                                                        const Tenures& tenures) {
   // With no accounts at all, as in format 1, it may be of this database.
   const auto first = first_accounts(other);
-  if (first && !are_related(*first, accounts_)) return std::nullopt;
+  const bool has_tenure = tenures.has(other.history());
+  if (!has_tenure && first && !are_related(*first, accounts_)) return std::nullopt;
   note_predecessor(other.history());
+  const Lineage backed_up = exporter_of(backup_.inventory.credentials.value()).lineage;
+  std::optional<std::size_t> depth;
+  for (const Tenure& tenure : tenures.all()) {
+    if (tenure.history != other.history() || backed_up.replaces(tenure.lineage.generation))
+      continue;
+    depth = std::max(depth.value_or(0), tenure.lineage.replaced.size());
+  }
+  if (has_tenure && !depth) return std::nullopt;
+
   std::vector<std::string> doubts;
   const auto newest = newest_accounts(other, {}, doubts);
   const std::string name = history_folder_name(other.history());
-  const auto last = last_commit_of(other, histories_);
-  const bool follows = newest && was_restored_past(*newest, backup_.inventory);
+  // Of two histories, one with a tenure has had the archive since any that has none.
+  const bool given_up =
+      has_tenure
+          ? tenures.went_back_from(other.history())
+          : tenures.has(own.history()) ||
+                earlier_takeovers::was_given_up(
+                    Directory(archive_), Pedigree::of(other.history(), newest), own.history()) ||
+                (newest && was_outlived(Directory(archive_), other, *newest, own));
+  const bool follows = has_tenure || (newest && was_restored_past(*newest, backup_.inventory));
+  std::optional<ArchiveReader::DatedCommit> last;
+  try {
+    last = other.last_commit();
+  } catch (const Error& error) {
+    histories_.push_back(
+        fmt::format("it cannot know whether history {} has later commits: {}", name, error.what()));
+    lacks_commits_ |= follows && !given_up;
+  }
   const bool went_on = last && (follows || last->time > backup_.taken);
   const bool changed = newest && newest->changed > backup_.taken;
   const bool may_have_changed = !doubts.empty() && other.end() && other.end()->time > backup_.taken;
@@ -188,10 +206,16 @@ std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& oth
         fmt::format("the database went on as history {}, to its commit {} of {}. This restore "
                     "lacks those commits, which only a backup of that history gives",
                     name, last->number, to_string(last->time)));
+    lacks_commits_ |= !given_up;
+  } else if (last && !given_up && other.shortfall(last->number)) {
+    histories_.push_back(fmt::format(
+        "the database went on as history {}, whose commits may not have reached the archive",
+        name));
+    lacks_commits_ = true;
   }
   doubts_.insert(doubts_.end(), doubts.begin(), doubts.end());
   if (!newest) return std::nullopt;
-  return Span{first.value_or(*newest), *newest, " in history " + name};
+  return Span{first.value_or(*newest), *newest, " in history " + name, given_up, depth.value_or(0)};
 }
 
 // No salt or key comes back, so its two ends tell.

@@ -1,6 +1,7 @@
 #pragma once
 #include <set>
 
+#include "archive/tenure.hpp"
 #include "backup/account_replay.hpp"
 #include "backup/format.hpp"
 #include "backup/new_database.hpp"
@@ -20,6 +21,9 @@ class LaterChanges {
   [[nodiscard]] const Accounts& accounts() const { return accounts_; }
   // They name each later history, and each later change to the accounts.
   [[nodiscard]] std::vector<std::string> warnings() const;
+  // Whether the database has gone on in a later history, with commits that no restore from this
+  // backup can have. One that it has gone back from does not count.
+  [[nodiscard]] bool lacks_commits() const { return lacks_commits_; }
   // Every history of the database counts here, whether or not it is later.
   [[nodiscard]] const Predecessors& predecessors() const { return predecessors_; }
 
@@ -29,12 +33,16 @@ class LaterChanges {
     Accounts first;
     Accounts newest;
     std::string where;  // For messages.
+    bool given_up = false;
+    std::size_t depth = 0;  // How many generations it had replaced. Zero before format 6.
 
     // Digests of the salts and keys that were revoked or replaced within it.
     [[nodiscard]] std::set<std::uint64_t> ended() const;
   };
 
-  [[nodiscard]] std::optional<Span> look_at(const ArchiveReader& other);
+  [[nodiscard]] std::optional<Span> look_at(const ArchiveReader& other, const ArchiveReader& own,
+                                            const Tenures& tenures);
+  void name_missing_successors(const Tenures& tenures);
   void note_predecessor(std::uint64_t history);
   void note_given_up(const Span& span);
   void keep_revocations(const Span& span);
@@ -48,6 +56,7 @@ class LaterChanges {
   Accounts accounts_;
   std::set<std::uint64_t> known_;  // Digests of the salts that need no naming as additions.
   std::vector<std::string> histories_;
+  bool lacks_commits_ = false;
   std::vector<std::string> kept_;
   std::vector<std::string> undone_;
   std::vector<std::string> doubts_;

@@ -5,7 +5,7 @@
 #include "archive/link.hpp"
 #include "archive/state.hpp"
 #include "folder/folder.hpp"
-#include "folder/generation.hpp"
+#include "folder/lineage_file.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
 #include "store/disk/fingerprint.hpp"
@@ -135,9 +135,8 @@ void NewDatabase::finish(const Credentials& credentials, const Predecessors& pre
   flush();
   store_.close();
   folder_.expect(Folder::completing_files());
-  const Lineage lineage =
+  std::ignore =
       renew_lineage(disk_.directory(), credentials.accounts.server.origin, predecessors.lineages);
-  begin_history(disk_.directory(), {store_.history()}, lineage.generation);
   Folder::complete(disk_.directory(), credentials.keys);
   folder_.keep();
 }

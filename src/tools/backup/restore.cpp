@@ -95,6 +95,11 @@ class Restorer {
     accounts_ = later.accounts();
     predecessors_ = later.predecessors();
     reached_.warnings = later.warnings();
+    if (later.lacks_commits() && !until_) {
+      reached_.shortfall =
+          "The database went on as a later history, whose commits are missing. Restore a backup of "
+          "that one, if there is any";
+    }
     note_unconfirmed(own);
     database_.expect_archive(archive);
   }
@@ -237,7 +242,9 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
   }
   Restored restored = restorer.finish();
   if (archive && !until) {
-    restored.shortfall = shortfall_of(*archive, backup.commit().number, restored.commit);
+    if (auto shortfall = shortfall_of(*archive, backup.commit().number, restored.commit)) {
+      restored.shortfall = std::move(shortfall);
+    }
     if (!archive->records_its_end()) {
       restored.warnings.push_back(
           fmt::format("an archive of release 0.1 does not record where it ends, so check that "

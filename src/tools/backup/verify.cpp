@@ -4,11 +4,13 @@
 
 #include "archive/link.hpp"
 #include "archive/succession.hpp"
+#include "backup/account_replay.hpp"
 #include "backup/dating.hpp"
 #include "backup/new_folder.hpp"
 #include "files/uncached.hpp"
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
+#include "folder/generation.hpp"
 #include "folder/member_file.hpp"
 #include "net/errand.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -38,6 +40,12 @@ std::string verify_backup(const fs::path& path, const OnProgress& progress) {
   return found;
 }
 
+std::string origin_of(const ArchiveReader& archive) {
+  AccountReplay replay;
+  if (const auto record = archive.first_accounts()) replay.take(*record);
+  return Pedigree::of(archive.history(), replay.accounts()).origin;
+}
+
 std::string verify_archive(const fs::path& path, std::uint64_t history,
                            const OnProgress& progress) {
   const fs::path folder = path / history_folder_name(history);
@@ -49,7 +57,8 @@ std::string verify_archive(const fs::path& path, std::uint64_t history,
         folder.string()));
   }
   // One that was itself replaced may have been pruned.
-  const std::vector<std::uint64_t> later = successors_of(Directory(path), history);
+  const std::vector<std::uint64_t> later =
+      successors_of(Directory(path), history, archive ? origin_of(*archive) : "");
   const auto is_here = [&](std::uint64_t one) { return exists(path / history_folder_name(one)); };
   if (!later.empty() && std::ranges::none_of(later, is_here)) {
     throw Corrupt(
@@ -66,8 +75,11 @@ std::string verify_archive(const fs::path& path, std::uint64_t history,
 void require_not_replaced(const Folder& folder, std::uint64_t history) {
   const fs::path archive = read_link(folder.directory()).archive;
   if (archive.empty()) return;
-  const net::Errand<> inquiry("strake-inquiry",
-                              [=] { require_still_live(Directory(archive), history); });
+  const Pedigree own = pedigree_of(folder.directory(), history, folder.accounts());
+  const net::Errand<> inquiry("strake-inquiry", [=] {
+    const Directory found(archive);
+    if (found.contains(history_folder_name(history))) require_live(found, own);
+  });
   try {
     if (inquiry.ends_within(archive_patience)) inquiry.result();
   } catch (const Superseded& proof) {

@@ -367,7 +367,6 @@ void furnish(const fs::path& folder, const server::Bootstrap& bootstrap,
   const Directory directory(folder);
   file.write(directory);
   write_lineage(directory, bootstrap.lineage);
-  bootstrap.descent.write(directory);
   if (bootstrap.archive_before.place != 0) bootstrap.archive_before.write(directory);
   Folder::complete(directory, bootstrap.keys);
 }

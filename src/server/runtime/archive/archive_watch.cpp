@@ -109,25 +109,19 @@ class ArchiveWatch::Rounds {
 
   void look() {
     const Directory archive(archive_);
-    if (named_ && pedigree_.is_unserved) {  // A member's archiver comes too late to know that.
-      attendance_ = take_archive_over(archive, pedigree_);
-      pedigree_.is_unserved = false;
-    }
-    const auto own = archive.find_child(history_folder_name(pedigree_.history));
-    if (own && attendance_ && attendance_->is_at(*own)) {
-      require_still_live(archive, pedigree_.history);
-    } else {
-      if (own || named_) require_live(archive, pedigree_);
-      if (!own) return;
-      attendance_ = attend(*own);
-      require_still_live(archive, pedigree_.history);  // It may have waited for a takeover.
-    }
+    const std::string name = history_folder_name(pedigree_.history);
+    if (!named_ && !archive.contains(name)) return;  // It has never been served there.
+    take_archive_over(archive, pedigree_);
+    const auto own = archive.find_child(name);
+    if (!own || (attendance_ && attendance_->is_at(*own))) return;
+    attendance_ = attend(*own);
+    require_live(archive, pedigree_);  // It may have waited for a takeover.
   }
 
   const std::filesystem::path archive_;
   const bool named_;
   const Folder folder_;
-  Pedigree pedigree_;
+  const Pedigree pedigree_;
   std::optional<PrivateFile> attendance_;
 
   Mutex mutex_;
@@ -150,7 +144,6 @@ ArchiveWatch::ArchiveWatch(const std::optional<std::filesystem::path>& named, co
     thread_ = net::start_thread("strake-attend", [rounds = rounds_] { rounds->run(); });
     rounds_->await_rest();
   }
-  if (!alarm.sounded()) alarm.guard([&] { note_served(folder.directory()); });
 }
 
 ArchiveWatch::~ArchiveWatch() {

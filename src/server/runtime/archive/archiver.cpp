@@ -176,15 +176,12 @@ void Archiver::open() {
   // Not the folders above, whose absence may mean that a disk is not mounted.
   if (fs::create_directory(setup_.archive)) Directory(setup_.archive / "..").force();
   const Directory archive(setup_.archive);
-  if (!setup_.serves) {
-    require_live(archive, pedigree_);
-  } else if (auto attendance = take_archive_over(archive, pedigree_)) {
-    attendance_ = std::move(attendance);
-  }
+  const auto answer_tenures = setup_.serves ? take_archive_over : require_live;
+  answer_tenures(archive, pedigree_);
   const Directory folder = archive.make_child(name);
+  if (!found) answer_tenures(archive, pedigree_);  // An archive with no folder records no tenure.
   writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
                   /*for_backup=*/gate_.announced() > afresh_for_);
-  if (setup_.serves) try_to_date(folder, setup_.database);
   survey_.emplace(folder, source_.history);
   if (state_->place != ArchiveState::place_of(setup_.archive)) survey_->force_all();
   if (!state_->needed_from) need_all_of(folder);
@@ -205,9 +202,6 @@ void Archiver::need_all_of(const Directory& folder) {
 
 // What they did not record shows only until this run writes to the archive.
 void Archiver::make_up_for_earlier_releases(const Directory& folder) {
-  require_no_unrecorded_successor(Directory(setup_.archive), pedigree_, source_.epochs,
-                                  state_->later_history);
-  state_->later_history.reset();
   const auto from = state_->needed_from;
   shows_no_backup_ = from && shows_no_backup(folder, source_.history, *from);
 }

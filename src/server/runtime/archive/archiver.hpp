@@ -76,7 +76,6 @@ class Archiver {
   bool found_empty_ = false;  // Where it had files.
 
   std::optional<ArchiveFence> fence_;
-  std::optional<PrivateFile> attendance_;  // Since it took the archive over.
   std::optional<ArchiveWriter> writer_;
   std::optional<ArchiveSurvey> survey_;
   ArchiveScrub scrub_;

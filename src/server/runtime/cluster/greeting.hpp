@@ -89,12 +89,10 @@ struct Bootstrap {
   Keys keys;
   MemberFile sender;
   Lineage lineage;
-  Descent descent;
   ArchiveBefore archive_before;
 
   [[nodiscard]] static Bootstrap from(const Folder& folder, const MemberFile& file) {
     return {folder.keys(), file, lineage_of(folder.directory()),
-            Descent::of(folder.directory(), file.membership.history),
             ArchiveBefore::read(folder.directory())};
   }
 };

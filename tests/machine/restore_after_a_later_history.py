@@ -1,0 +1,39 @@
+"""A restore exits with 23 if it lacks a later history's commits, and only then."""
+
+from harness import cli, succeed
+from operating import (
+    archived,
+    part_in,
+    put,
+    replace_by_a_restore,
+    restore,
+    restore_short,
+    serve_instead,
+    starts_on,
+)
+
+
+def test_that_has_commits():
+    replace_by_a_restore(archived())
+    restore_short("second")
+
+
+def test_that_has_none():
+    (server := archived()).stop()
+    succeed(restore("first"))
+    serve_instead(server, "first", *server.flags)
+    server.stop()
+    done = restore("second")
+    assert (done.returncode, done.stderr) == (0, ""), done
+    assert part_in("second") == "old"
+
+
+def test_that_the_database_went_back_from():
+    earlier = replace_by_a_restore(server := archived())
+    assert not starts_on(server, earlier, *server.flags)
+    succeed(cli("adopt", earlier, "--current"))
+    serve_instead(server, earlier, *server.flags)
+    put(server, "newest")
+    server.stop()
+    succeed(restore("second"))
+    assert part_in("second") == "newest"
