@@ -183,7 +183,10 @@ TEST_F(OwnOutcome, KC9OneIdDoesNotGiveAwayTheNext) {
   TransactionId guess = a.db.update([](Transaction& txn) { return txn.id(); });
   for (int i = 0; i < 100; ++i) {
     ++guess.sequence;
-    EXPECT_EQ(b.db.outcome(guess).outcome, Outcome::aborted);
+    EXPECT_THROW(b.db.outcome(guess), Misuse);
+    TransactionId next = guess;
+    next.sequence += std::uint64_t{1} << sequences::hash_bits;
+    EXPECT_THROW(b.db.outcome(next), Misuse);
   }
   int attempts = 0;
   a.db.update([&](Transaction& txn) { set(txn, p, std::to_string(++attempts)); });

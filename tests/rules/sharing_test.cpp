@@ -92,19 +92,22 @@ TEST_F(Guests, E20CannotWinDeadlocksByTheAgeThatTheyState) {
 TEST_F(Guests, E20PayForTheIdsThatTheyAskAbout) {
   std::optional<Actor> owner(std::in_place, world, "owner");
   TransactionId id = owner->db.new_transaction_id();
-  const auto ask = [&](TransactionId about, std::uint64_t sequence) {
-    about.sequence = sequence;
+  const auto ask = [&](TransactionId about) {
     return cause_of(guest.ask(protocol::AskOutcome{about}));
   };
-  for (std::uint64_t i = 0; i < settings.fences; ++i) ASSERT_EQ(ask(id, i), std::nullopt);
+  const TransactionId first = owner->db.new_transaction_id();
+  ASSERT_EQ(ask(first), std::nullopt);
+  for (std::uint64_t i = 1; i < settings.fences; ++i) {
+    ASSERT_EQ(ask(owner->db.new_transaction_id()), std::nullopt);
+  }
   const TransactionId other = a.db.new_transaction_id();
-  EXPECT_EQ(ask(other, 0), Cause::unavailable);
-  EXPECT_EQ(ask(id, 0), std::nullopt);
+  EXPECT_EQ(ask(other), Cause::unavailable);
+  EXPECT_EQ(ask(first), std::nullopt);
   EXPECT_EQ(owner->db.outcome(id).outcome, Outcome::aborted);
   EXPECT_EQ(b.db.outcome(owner->db.new_transaction_id()).outcome, Outcome::aborted);
   owner.reset();
   pass(moment);
-  EXPECT_EQ(ask(other, 0), std::nullopt);
+  EXPECT_EQ(ask(other), std::nullopt);
 }
 
 TEST_F(Guests, E21AreSentTheirNoticesThoughTheyAskForNothing) {

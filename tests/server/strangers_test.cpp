@@ -71,7 +71,7 @@ TEST_F(Strangers, WithAnEarlierLibraryAreToldToRebuildInAFormThatItReads) {
     std::uint64_t object = 0;
     std::string holder;
   };
-  for (const std::uint32_t version : {2U, 4U}) {
+  for (const std::uint32_t version : {2U, 4U, 5U}) {
     auto hello = good_hello();
     hello.protocol = version;
     const protocol::Failure refusal = answer_to(encode(hello)).value();

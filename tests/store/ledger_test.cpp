@@ -28,33 +28,66 @@ TEST(StoreLedger, RangesMatchASetAndStayMerged) {
   EXPECT_EQ(verdicts.ranges.size(), 2);
 }
 
+// As release 0.4.0 drew them.
+std::uint64_t mixed_sequence(std::uint64_t session, std::uint64_t count, std::uint64_t random) {
+  const std::uint64_t plain = (count << 27) | (random % (1U << 27));
+  return (std::uint64_t{1} << 63) | ((plain * 0x41bfa965496880b1) + session);
+}
+
 TEST(StoreLedger, KC9RandomBitsTakeNoRoomButAreFoundWhereTheyWereKept) {
   SimDisk disk(1);
   storage::Ledger ledger(disk, 1);
   std::mt19937_64 random(1);
-  for (CommitNumber commit = 1; commit <= 100; ++commit) {
-    const std::uint64_t sequence = sequences::draw(1, commit, random());
-    EXPECT_EQ(ledger.verdict({1, 1, 1, sequence}).outcome, Outcome::aborted);
-    ledger.add(storage::Receipt{.session = {1, 1}, .sequence = sequence, .commit = commit});
-    EXPECT_EQ(ledger.verdict({1, 1, 1, sequence}).commit, commit);
+  for (CommitNumber commit = 1; commit <= 200; ++commit) {
+    const std::uint64_t session = commit <= 100 ? 1 : 3;
+    const std::uint64_t sequence = session == 1 ? mixed_sequence(1, commit, random())
+                                                : sequences::issue(ledger.id_key({1, 3}), commit);
+    EXPECT_EQ(ledger.verdict({1, 1, session, sequence}).outcome, Outcome::aborted);
+    ledger.add(storage::Receipt{.session = {1, session}, .sequence = sequence, .commit = commit});
+    EXPECT_EQ(ledger.verdict({1, 1, session, sequence}).commit, commit);
   }
   EXPECT_EQ(ledger.sessions_after({}).at(0).verdicts.ranges.size(), 1);
+  EXPECT_EQ(ledger.sessions_after({}).at(1).verdicts.ranges.size(), 1);
 
-  const std::uint64_t whole = sequences::draw(2, 1, random());
-  ledger.restore({{1, 2}, {{{whole, whole}}, 101, 101}});
+  const std::uint64_t whole = mixed_sequence(2, 1, random());
+  ledger.restore({{1, 2}, {{{whole, whole}}, 201, 201}});
   EXPECT_EQ(ledger.verdict({1, 1, 2, whole}).outcome, Outcome::committed);
 }
 
-TEST(StoreLedger, ND6NoWrongDigitGivesANearbyCount) {
-  std::mt19937_64 random(1);
-  for (std::uint64_t count = 1; count < 1U << 31; count += count / 8 + 1) {
-    const std::uint64_t real = sequences::draw(1, count, random());
+TEST(StoreLedger, ND6NoWrongDigitGivesAnIssuedId) {
+  SimDisk disk(1);
+  storage::Ledger ledger(disk, 1);
+  ledger.add(storage::EpochRecord{0, {.id = 1}});
+  for (std::uint64_t count = 1; count < sequences::last_count; count += count / 8 + 1) {
+    const std::uint64_t real = sequences::issue(ledger.id_key({1, 1}), count);
+    ASSERT_TRUE(ledger.may_have_issued({1, 1, 1, real}));
     for (unsigned shift = 0; shift < 64; shift += 4) {
       for (std::uint64_t error = 1; error < 16; ++error) {
-        ASSERT_GT(sequences::ordinal(1, real ^ (error << shift)) - sequences::drawn, 1U << 31);
+        ASSERT_FALSE(ledger.may_have_issued({1, 1, 1, real ^ (error << shift)}));
+        ASSERT_FALSE(ledger.may_have_issued({1, 1, 1 ^ (error << shift), real}));
+        ASSERT_FALSE(ledger.may_have_issued({1, 1 ^ (error << shift), 1, real}));
       }
     }
   }
+}
+
+TEST(StoreLedger, IdsOfEarlierReleasesBelongOnlyToEarlierEpochs) {
+  SimDisk disk(1);
+  storage::Ledger ledger(disk, 1);
+  const std::array<std::uint64_t, 4> epochs{30, 20, 40, 10};
+  for (std::size_t i = 0; i < epochs.size(); ++i) ledger.add(storage::EpochRecord{i, {epochs[i]}});
+  ledger.add(storage::Receipt{{30, 1}, mixed_sequence(1, 1, 1), 1});
+  ledger.add(storage::Receipt{{20, 1}, sequences::issue(ledger.id_key({20, 1}), 1), 2});
+  for (const std::uint64_t sequence : {std::uint64_t{1}, mixed_sequence(1, 2, 3)}) {
+    for (const std::uint64_t epoch : epochs) {
+      EXPECT_EQ(ledger.may_have_issued({1, epoch, 1, sequence}), epoch == 30);
+    }
+  }
+}
+
+TEST(StoreLedger, IdsAreHashedBySipHash) {
+  EXPECT_EQ(sequences::keyed_hash({0x0706050403020100, 0x0f0e0d0c0b0a0908}, 0x0706050403020100),
+            0x93f5f5799a932462);
 }
 
 TEST(StoreLedger, E20SequencesThatCountDownAreMergedManyAtOnce) {

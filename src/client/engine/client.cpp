@@ -175,7 +175,7 @@ TransactionId Client::next_id() {
     throw Unavailable("this session has used up its transaction ids; try again");
   }
   return {state.history, state.epoch, current_->session.id(),
-          sequences::draw(current_->session.id(), current_->ids_issued, link_->random())};
+          sequences::issue(current_->session.id_key(), current_->ids_issued)};
 }
 
 bool Client::issued_now(const TransactionId& id) const {

@@ -53,6 +53,7 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
 }
 
 void Client::take(Link::Attempt attempt, protocol::ServerFrame frame) {
+  if (std::holds_alternative<protocol::UnknownFrame>(frame)) return;
   if (const auto* failure = std::get_if<Failure>(&frame)) {
     return failure->cause == Cause::moving && is_session(attempt)
                ? search_.anticipate(failure->holder, now())
@@ -106,6 +107,7 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
 
 void Client::take(protocol::ServerMessage message) {
   Session& session = current_->session;
+  session.refuse_unknown(message.answers);
   current_->ids.note_adopted(message.notices.adopted);
   for (const CheckOutNumber number : message.notices.lapsed) check_outs_.remove(number);
   for (const protocol::Key watch : current_->feeds.take(message, session.id())) {

@@ -5,13 +5,16 @@
 #include <optional>
 #include <stdexcept>
 #include <string>
+#include <tuple>
 #include <type_traits>
+#include <utility>
 #include <variant>
 #include <vector>
 
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 
+#include "base/additions.hpp"
 #include "base/buffer.hpp"
 
 // Turns plain structs into bytes and back, field by field in the order of declaration.
@@ -22,8 +25,16 @@
 //   variant               the alternative's index in one byte, then the alternative
 //   class                 what its encoded() returns, read back through its parse()
 //
-// Within a struct that has a `compact` member, unsigned integers and counts are LEB128 instead.
-// That is for messages only: nothing that is stored has one.
+// All that is stored has just that layout. A message can choose another, for itself and all that
+// is within it, by a `static constexpr bool` member:
+//
+//   compact      Unsigned integers and counts are LEB128.
+//   extensible   Counts are LEB128, and a later release can add to it: see additions.hpp. Each
+//                struct ends with a count of its added fields. Each of those is its place among
+//                them, doubled, plus 1 if it is required; then its size; then its value. An added
+//                alternative has 128 added to its index, and its size follows that.
+//                A variant that has a StandIn is extensible too.
+//   fixed_layout It has the first layout wherever it is.
 namespace strake {
 
 // Bytes from outside that are not in the format they claim.
@@ -33,58 +44,151 @@ class Malformed : public std::runtime_error {
 };
 
 template <class T>
-concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires { typename T::period; };
+concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires {
+  typename T::period;
+};
 template <class T>
-concept List = requires(T list) { list.resize(0); };
+concept List = requires(T list) {
+  list.resize(0);
+};
 template <class T>
-concept SelfChecking = requires(const T value) { T::parse(value.encoded()); };
+concept SelfChecking = requires(const T value) {
+  T::parse(value.encoded());
+};
 template <class T>
 concept Compact = T::compact;
+template <class T>
+concept Extensible = has_stand_in<T> || T::extensible;
+template <class T>
+concept FixedLayout = T::fixed_layout;
+
+struct CodecLayout {
+  static constexpr std::uint8_t added_alternative = 0x80;
+
+  bool short_numbers = false;
+  bool short_counts = false;
+  bool additions = false;
+
+  // That of a T which lies within something of this layout.
+  template <class T>
+  [[nodiscard]] constexpr CodecLayout of() const {
+    if (FixedLayout<T>) return {};
+    return {short_numbers || Compact<T>, short_counts || Compact<T> || Extensible<T>,
+            (additions || Extensible<T>)&&!SelfChecking<T>};
+  }
+  bool operator==(const CodecLayout&) const = default;
+};
+
+// A sink that only adds up sizes.
+struct ByteCounter {
+  std::size_t& size;
+  void operator()(Bytes piece) const { size += piece.size(); }
+};
 
 // Hands a value's encoding, piece by piece, to `sink(Bytes)`.
-template <class Sink, bool compact = false>
+template <class Sink, CodecLayout layout = CodecLayout{}>
 class Encoder {
  public:
   explicit Encoder(Sink sink) : sink_(std::forward<Sink>(sink)) {}
 
   template <class T>
   void put(const T& value) {
-    if constexpr (compact && std::unsigned_integral<T> && sizeof(T) > 1) {
-      T rest = value;
-      for (; rest >= 0x80; rest >>= 7) put(static_cast<std::uint8_t>(rest | 0x80));
-      put(static_cast<std::uint8_t>(rest));
-    } else if constexpr (Compact<T> && !compact) {
-      Encoder<Sink&, true>(sink_).put(value);
+    if constexpr (constexpr CodecLayout inner = layout.of<T>(); inner == layout) {
+      write(value);
+    } else {
+      Encoder<Sink&, inner>(sink_).put(value);
+    }
+  }
+
+ private:
+  template <class T>
+  void write(const T& value) {
+    if constexpr (layout.short_numbers && std::unsigned_integral<T> && sizeof(T) > 1) {
+      put_leb128(value);
     } else if constexpr (Scalar<T>) {
       sink_(std::as_bytes(std::span(&value, 1)));
     } else if constexpr (SelfChecking<T>) {
       put(value.encoded());
     } else if constexpr (List<T>) {
-      put(static_cast<std::uint32_t>(value.size()));
+      put_count(value.size());
       for (const auto& element : value) put(element);
     } else {
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
+      std::size_t added = 0;
+      boost::pfr::for_each_field(value, [&]<class Field>(const Field& field) {
+        if constexpr (is_added_field<Field>) {
+          static_assert(layout.additions, "only an extensible message can have an added field");
+          added += field.value.has_value() ? 1 : 0;
+        } else {
+          this->put(field);
+        }
+      });
+      if constexpr (layout.additions) put_added_fields(value, added);
     }
   }
 
-  void put(const Buffer& buffer) {
-    put(static_cast<std::uint32_t>(buffer.size()));
+  void write(const Buffer& buffer) {
+    put_count(buffer.size());
     sink_(buffer.bytes());
   }
 
   template <class T>
-  void put(const std::optional<T>& value) {
+  void write(const std::optional<T>& value) {
     put(value.has_value());
     if (value) put(*value);
   }
 
   template <class... T>
-  void put(const std::variant<T...>& value) {
-    put(static_cast<std::uint8_t>(value.index()));
-    std::visit([this](const auto& alternative) { this->put(alternative); }, value);
+  void write(const std::variant<T...>& value) {
+    static_assert(sizeof...(T) <= CodecLayout::added_alternative);
+    const auto index = static_cast<std::uint8_t>(value.index());
+    std::visit(
+        [&]<class Alternative>(const Alternative& alternative) {
+          if constexpr (AddedAlternative<Alternative>) {
+            static_assert(layout.additions, "only an extensible message can gain an alternative");
+            this->put(static_cast<std::uint8_t>(index | CodecLayout::added_alternative));
+            this->put_with_size(alternative);
+          } else {
+            this->put(index);
+            this->put(alternative);
+          }
+        },
+        value);
   }
 
- private:
+  template <class T>
+  void put_added_fields(const T& value, std::size_t count) {
+    put_count(count);
+    if (count == 0) return;
+    std::size_t place = 0;
+    boost::pfr::for_each_field(value, [&]<class Field>(const Field& field) {
+      if constexpr (is_added_field<Field>) {
+        if (field.value) {
+          this->put_count((2 * place) + (Field::required ? 1 : 0));
+          this->put_with_size(*field.value);
+        }
+        ++place;
+      }
+    });
+  }
+
+  template <class T>
+  void put_with_size(const T& value) {
+    std::size_t size = 0;
+    Encoder<ByteCounter, layout>({size}).put(value);
+    put_count(size);
+    put(value);
+  }
+
+  void put_count(std::size_t count) {
+    const auto narrow = static_cast<std::uint32_t>(count);
+    layout.short_counts ? put_leb128(narrow) : put(narrow);
+  }
+
+  void put_leb128(std::unsigned_integral auto rest) {
+    for (; rest >= 0x80; rest >>= 7) put(static_cast<std::uint8_t>(rest | 0x80));
+    put(static_cast<std::uint8_t>(rest));
+  }
+
   Sink sink_;
 };
 
@@ -97,11 +201,14 @@ class Decoder {
   Decoder(const Buffer& source, std::size_t least_shared)
       : rest_(source.bytes()), source_(&source), least_shared_(least_shared) {}
   [[nodiscard]] bool done() const { return rest_.empty(); }
+  // Whether it has met an addition of a later release.
+  [[nodiscard]] bool skipped() const { return skipped_; }
 
-  template <class T, bool compact = false>
+  template <class T>
   [[nodiscard]] T get() {
     T value{};
-    fill<compact>(value);
+    fill<CodecLayout{}>(value);
+    if (!understood_) throw Malformed("it has an addition that only a later release can read");
     return value;
   }
 
@@ -112,59 +219,151 @@ class Decoder {
     return taken;
   }
 
+  void require_done() const {
+    if (!done()) throw Malformed("it has bytes left over");
+  }
+
  private:
-  template <bool compact, class T>
+  template <CodecLayout outer, class T>
   void fill(T& value) {
+    read<outer.of<T>()>(value);
+  }
+
+  template <CodecLayout layout, class T>
+  void read(T& value) {
     if constexpr (std::is_same_v<T, bool>) {
-      const auto byte = get<std::uint8_t>();
+      const std::uint8_t byte = get_byte();
       if (byte > 1) throw Malformed("a flag is neither 0 nor 1");
       value = byte == 1;
-    } else if constexpr (compact && std::unsigned_integral<T> && sizeof(T) > 1) {
+    } else if constexpr (layout.short_numbers && std::unsigned_integral<T> && sizeof(T) > 1) {
       value = get_leb128<T>();
     } else if constexpr (Scalar<T>) {
       value = load<T>(take(sizeof value).data());
     } else if constexpr (SelfChecking<T>) {
-      value = T::parse(get<std::remove_cvref_t<decltype(value.encoded())>, compact>());
+      std::remove_cvref_t<decltype(value.encoded())> encoded{};
+      fill<layout>(encoded);
+      value = T::parse(std::move(encoded));
     } else if constexpr (List<T>) {
-      const auto count = get<std::uint32_t, compact>();
+      const std::uint32_t count = get_count<layout>();
       value.reserve(std::min<std::size_t>({count, rest_.size(), 256}));
       for (std::uint32_t i = 0; i < count; ++i) {
         value.push_back({});
-        fill<compact>(value.back());
+        fill<layout>(value.back());
       }
     } else {
-      boost::pfr::for_each_field(
-          value, [this](auto& field) { this->fill<(compact || Compact<T>)>(field); });
+      boost::pfr::for_each_field(value, [&]<class Field>(Field& field) {
+        if constexpr (!is_added_field<Field>) this->fill<layout>(field);
+      });
+      if constexpr (layout.additions) {
+        if (const std::uint32_t count = get_count<layout>(); count > 0) [[unlikely]] {
+          read_added_fields<layout>(value, count);
+        }
+      }
     }
   }
 
-  template <bool compact>
-  void fill(Buffer& buffer) {
-    const Bytes bytes = take(get<std::uint32_t, compact>());
+  template <CodecLayout layout>
+  void read(Buffer& buffer) {
+    const Bytes bytes = take(get_count<layout>());
     if (bytes.empty()) return;
     const bool shares = source_ != nullptr && bytes.size() >= least_shared_;
     buffer =
         shares ? source_->part(bytes.data() - source_->data(), bytes.size()) : Buffer::copy(bytes);
   }
 
-  template <bool compact, class T>
-  void fill(std::optional<T>& value) {
-    if (get<bool>()) fill<compact>(value.emplace(T{}));
+  template <CodecLayout layout, class T>
+  void read(std::optional<T>& value) {
+    bool present = false;
+    fill<layout>(present);
+    if (present) fill<layout>(value.emplace(T{}));
   }
 
-  template <bool compact, class... T>
-  void fill(std::variant<T...>& value) {
-    const auto index = get<std::uint8_t>();
-    if (index >= sizeof...(T)) throw Malformed("it is of an unknown type");
-    boost::mp11::mp_with_index<sizeof...(T)>(
-        index, [&](auto known) { this->fill<compact>(value.template emplace<known>()); });
+  template <CodecLayout layout, class... T>
+  void read(std::variant<T...>& value) {
+    using Variant = std::variant<T...>;
+    const std::uint8_t byte = get_byte();
+    const bool added = layout.additions && byte >= CodecLayout::added_alternative;
+    const std::size_t index = added ? byte - CodecLayout::added_alternative : byte;
+    if (index >= sizeof...(T)) {
+      if (!added) throw Malformed("it is of an unknown type");
+      if constexpr (has_stand_in<Variant>) value.template emplace<stand_in_index<Variant>>();
+      return skip(/*required=*/!has_stand_in<Variant>);
+    }
+    boost::mp11::mp_with_index<sizeof...(T)>(index, [&](auto known) {
+      constexpr bool known_as_added = AddedAlternative<std::variant_alternative_t<known, Variant>>;
+      static_assert(known <= stand_in_index<Variant> || known_as_added,
+                    "what follows a stand-in must be marked as added");
+      if (added != known_as_added) throw Malformed("it is of an unknown type");
+      this->read_alternative<layout, known>(value);
+    });
+  }
+
+  template <CodecLayout layout, std::size_t index, class Variant>
+  void read_alternative(Variant& value) {
+    auto& alternative = value.template emplace<index>();
+    const bool understood_before = std::exchange(understood_, true);
+    if constexpr (AddedAlternative<std::variant_alternative_t<index, Variant>>) {
+      fill_with_size<layout>(alternative);
+    } else {
+      fill<layout>(alternative);
+    }
+    if constexpr (has_stand_in<Variant>) {
+      using Unknown = std::variant_alternative_t<stand_in_index<Variant>, Variant>;
+      if constexpr (requires { Unknown::in_place_of(alternative); }) {
+        if (!std::exchange(understood_, true)) value = Unknown::in_place_of(alternative);
+      }
+    }
+    understood_ = understood_ && understood_before;
+  }
+
+  template <CodecLayout layout, class T>
+  void read_added_fields(T& value, std::uint32_t count) {
+    for (std::uint32_t least = 0; count > 0; --count) {
+      const std::uint32_t tag = get_count<layout>();
+      const std::uint32_t wanted = tag / 2;
+      const bool required = tag % 2 == 1;
+      if (wanted < std::exchange(least, wanted + 1)) throw Malformed("its fields are out of order");
+      std::uint32_t known = 0;
+      boost::pfr::for_each_field(value, [&]<class Field>(Field& field) {
+        if constexpr (is_added_field<Field>) {
+          if (known++ != wanted) return;
+          if (required != Field::required) throw Malformed("a field is of the wrong kind");
+          this->fill_with_size<layout>(field.value.emplace());
+        }
+      });
+      if (wanted >= known) skip(required);
+    }
+  }
+
+  template <CodecLayout layout, class T>
+  void fill_with_size(T& value) {
+    const Bytes part = take(get_count<layout>());
+    const Bytes after = std::exchange(rest_, part);
+    fill<layout>(value);
+    require_done();
+    rest_ = after;
+  }
+
+  void skip(bool required) {
+    std::ignore = take(get_leb128<std::uint32_t>());
+    skipped_ = true;
+    understood_ = understood_ && !required;
+  }
+
+  [[nodiscard]] std::uint8_t get_byte() { return load<std::uint8_t>(take(1).data()); }
+
+  template <CodecLayout layout>
+  [[nodiscard]] std::uint32_t get_count() {
+    if (!layout.short_counts) return load<std::uint32_t>(take(sizeof(std::uint32_t)).data());
+    const bool is_one_byte = !rest_.empty() && rest_.front() < std::byte{0x80};
+    return is_one_byte ? get_byte() : get_leb128<std::uint32_t>();
   }
 
   template <class T>
   [[nodiscard]] T get_leb128() {
     T value = 0;
     for (int shift = 0; shift < std::numeric_limits<T>::digits; shift += 7) {
-      const auto byte = get<std::uint8_t>();
+      const std::uint8_t byte = get_byte();
       const T bits = byte & 0x7fU;
       if (bits > std::numeric_limits<T>::max() >> shift) break;
       value |= bits << shift;
@@ -177,12 +376,14 @@ class Decoder {
   Bytes rest_;
   const Buffer* source_ = nullptr;
   std::size_t least_shared_ = 0;
+  bool skipped_ = false;
+  bool understood_ = true;  // All that was skipped could be, or has a stand-in.
 };
 
 template <class T>
 [[nodiscard]] std::size_t encoded_size(const T& value) {
   std::size_t size = 0;
-  Encoder([&](Bytes piece) { size += piece.size(); }).put(value);
+  Encoder(ByteCounter{size}).put(value);
   return size;
 }
 
@@ -201,7 +402,7 @@ template <class T>
 template <class T>
 [[nodiscard]] T decode(Decoder decoder) {
   T value = decoder.get<T>();
-  if (!decoder.done()) throw Malformed("it has bytes left over");
+  decoder.require_done();
   return value;
 }
 

@@ -1,31 +1,34 @@
 #pragma once
 #include <cstdint>
 
-// The last field of a TransactionId. Below a set top bit, it has a count and random bits, mixed.
+// The last field of a TransactionId. Its top bits are 01, then comes a count of the session's ids,
+// and then a hash of that count under the session's key.
 //
-// Asking about an id aborts it, so the random bits keep one from giving away the next. Verdicts are
-// kept for good, as ranges, so they go by the count: the *ordinal*. A sequence whose top bit is
-// clear is its own ordinal.
+// The hash tells an id that was issued from one that was mistyped or made up. It also keeps one id
+// from giving away the next, which matters since asking about an id aborts it. Verdicts are kept
+// for good, as ranges, so they go by the count: the *ordinal*.
 namespace strake::sequences {
 
-inline constexpr std::uint64_t drawn = std::uint64_t{1} << 63;
-inline constexpr unsigned random_bits = 27;
-inline constexpr std::uint64_t last_count = ~drawn >> random_bits;
-// With this factor, one wrong hexadecimal digit of the session or the sequence moves the count by
-// over 2^31. So a mistyped id does not share the verdict of a real one.
-inline constexpr std::uint64_t unmixer = 0x52f7bd8478f5c851;
-inline constexpr std::uint64_t mixer = 0x41bfa965496880b1;
-static_assert(mixer * unmixer == 1);
+struct Key {
+  std::uint64_t low = 0;
+  std::uint64_t high = 0;
+};
 
-[[nodiscard]] constexpr std::uint64_t draw(std::uint64_t session, std::uint64_t count,
-                                           std::uint64_t random) {
-  return drawn | (((count << random_bits) | (random % (1U << random_bits))) * mixer + session);
-}
+inline constexpr std::uint64_t keyed = std::uint64_t{1} << 62;
+inline constexpr unsigned hash_bits = 27;
+inline constexpr std::uint64_t last_count = (keyed - 1) >> hash_bits;
 
-[[nodiscard]] constexpr std::uint64_t ordinal(std::uint64_t session, std::uint64_t sequence) {
-  return (sequence & drawn) != 0
-             ? drawn | ((((sequence - session) * unmixer) & ~drawn) >> random_bits)
-             : sequence;
-}
+// SipHash-2-4 of the word's eight bytes.
+[[nodiscard]] std::uint64_t keyed_hash(Key key, std::uint64_t word);
+// Only a holder of `secret` can work it out, and it tells nothing of another session's.
+[[nodiscard]] Key session_key(std::uint64_t secret, std::uint64_t epoch, std::uint64_t session);
+
+[[nodiscard]] std::uint64_t issue(Key key, std::uint64_t count);
+// Whether a sequence or an ordinal has this form. Releases before 0.5.0 had others.
+[[nodiscard]] constexpr bool is_keyed(std::uint64_t sequence) { return sequence / keyed == 1; }
+[[nodiscard]] bool was_issued(Key key, std::uint64_t sequence);
+
+// Of a sequence of any release. Those of different forms never share one.
+[[nodiscard]] std::uint64_t ordinal(std::uint64_t session, std::uint64_t sequence);
 
 }  // namespace strake::sequences

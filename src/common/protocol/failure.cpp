@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
+#include "protocol/release.hpp"
+
 namespace strake::protocol {
 
 void Failure::raise() const {
@@ -40,6 +42,13 @@ Failure lost_add(ObjectId id) {
           fmt::format("object {} could not be added to without reading it; run this again",
                       fmt::underlying(id)),
           id};
+}
+
+Failure unknown_request() {
+  return {Cause::misuse,
+          fmt::format("the server is of release {}, which does not know all of this request and "
+                      "has done none of it; upgrade the server",
+                      Release::own().name)};
 }
 
 }  // namespace strake::protocol

@@ -7,8 +7,11 @@
 
 namespace strake::protocol {
 
-// An error as data. Each cause is thrown as the public error of the same name.
+// An error as data. Each cause is thrown as the public error of the same name, and one that a later
+// release has added as a plain Error. Its fields never change, so any release can read a refusal.
 struct Failure {
+  static constexpr bool fixed_layout = true;
+
   enum class Cause : std::uint8_t {
     conflict,
     claimed,
@@ -46,5 +49,7 @@ inline constexpr std::string_view advice_to_claim = ", or claim the object first
 [[nodiscard]] Failure lost_to_adoption(ObjectId id);
 // The rerun reads the object and writes the sum.
 [[nodiscard]] Failure lost_add(ObjectId id);
+// For a request, or a part of one, that only a later release knows.
+[[nodiscard]] Failure unknown_request();
 
 }  // namespace strake::protocol

@@ -5,11 +5,13 @@
 
 #include "base/time.hpp"
 #include "model/lineage.hpp"
+#include "model/sequence.hpp"
 #include "protocol/failure.hpp"
+#include "protocol/release.hpp"
 
 namespace strake::protocol {
 
-inline constexpr std::uint32_t version = 5;
+inline constexpr std::uint32_t version = 6;
 
 // What changes in a Witness during an epoch.
 struct Attestation {
@@ -43,17 +45,20 @@ struct SignedLineage {
 
 // The client's first frame. Its first field is the version in every version.
 struct Hello {
+  static constexpr bool extensible = true;
   std::uint32_t protocol = version;
   std::string account;
   std::string secret;
   std::string label;
   std::optional<Witness> witness;
   SignedLineage lineage{};  // Of the server that gave the witness.
+  Release release = Release::own();
 };
 
 // A Hello leaves out a lineage that lists more.
 inline constexpr std::size_t most_listed_generations = 1024;
-inline constexpr std::size_t most_hello_bytes = 1024 + sizeof(Generation) * most_listed_generations;
+inline constexpr std::size_t most_hello_bytes =
+    1024 + (sizeof(Generation) + 1) * most_listed_generations;
 
 // From a member of a cluster, before it answers a Hello and whenever the list changes. A single
 // server sends it, with no addresses, only if it has a generation.
@@ -69,6 +74,8 @@ struct Welcome {
   std::uint64_t session = 0;
   Duration read_lease{};
   Duration session_lease{};
+  sequences::Key id_key{};  // For this session's transaction ids.
+  Release release = Release::own();
 };
 
 }  // namespace strake::protocol

@@ -26,12 +26,14 @@ struct Frame {
 
 // From a client's first heartbeat on, nothing else renews its session's lease.
 struct Heartbeat {
+  static constexpr bool extensible = true;
   // When the client last received a byte, on the server's clock. The lease runs from then.
   std::optional<Time> heard;
   bool answer = false;  // Send a LinkAck at once.
 };
 
 struct LinkAck {
+  static constexpr bool extensible = true;
   std::uint64_t taken = 0;  // The cost of the frames taken in since the first heartbeat.
   Time sent;
   bool arriving = false;  // More of the next frame has just come over a slow link.

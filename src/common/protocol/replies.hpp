@@ -110,9 +110,15 @@ struct BackupDate {
 
 struct Done {};
 
-using Reply =
-    std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status, Inventory,
-                 BackupDate, FreshPages, AsidePages, CheckOuts, Revisions, Joined, Differences>;
+// How a reply of a later release is read. Its call fails.
+struct UnknownReply {
+  static constexpr bool stands_in = true;
+  [[nodiscard]] static UnknownReply in_place_of(const auto& /*known*/) { return {}; }
+};
+
+using Reply = std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status,
+                           Inventory, BackupDate, FreshPages, AsidePages, CheckOuts, Revisions,
+                           Joined, Differences, UnknownReply>;
 
 struct Anchor {
   Key key = 0;
@@ -143,6 +149,7 @@ struct Loss {
 
 // Who made a commit.
 struct Author {
+  static constexpr bool extensible = true;
   std::uint64_t session = 0;
   std::string account;
   std::string label;
@@ -187,7 +194,12 @@ struct ServerMessage {
   MessageNumber held_back = 0;  // The first request whose reply waits for room on the link, if any.
 };
 
+// How a kind of frame of a later release is read. It is passed over, and has no number.
+struct UnknownFrame {
+  static constexpr bool stands_in = true;
+};
+
 // A Failure on its own refuses or ends the session, and is the last frame.
-using ServerFrame = std::variant<Failure, Welcome, ServerMessage, Members>;
+using ServerFrame = std::variant<Failure, Welcome, ServerMessage, Members, UnknownFrame>;
 
 }  // namespace strake::protocol

@@ -270,14 +270,31 @@ struct AskStatus {};  // Answered by Status.
 struct Ping {};       // Answered by Done.
 struct Goodbye {};    // The client no longer trusts its cache. Not answered.
 
+// How a request of a later release is read. Answered by a Failure.
+struct UnknownRequest {
+  static constexpr bool stands_in = true;
+  std::optional<Key> commit_of;  // This update must abort, since its commit would lack a part.
+
+  template <class Known>
+  [[nodiscard]] static UnknownRequest in_place_of(const Known& known) {
+    if constexpr (std::is_same_v<Known, Commit> || std::is_same_v<Known, CommitPart>) {
+      return {known.key};
+    } else {
+      return {};
+    }
+  }
+};
+
 // No request at all just delivers the disclosure, and is not answered. A request's place in
-// this list is its number, so new ones go at the end.
-using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, CommitPart,
-                             Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
-                             JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup,
-                             CheckChunks, BackupFinished, AskAside, ListCheckOuts, RevisionRequest>;
+// this list is its number, so new ones go at the end. Each of those must be answered.
+using Request =
+    std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, CommitPart, Commit,
+                 AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot,
+                 AskInventory, End, Identify, Enclose, NoteBackup, CheckChunks, BackupFinished,
+                 AskAside, ListCheckOuts, RevisionRequest, UnknownRequest>;
 
 struct ClientMessage {
+  static constexpr bool extensible = true;
   MessageNumber seen = 0;     // Answers the callbacks in the server's messages up to this one.
   CommitNumber horizon = 0;   // That message's `visible`: the disclosed reads were current then.
   std::optional<Time> renew;  // Renews the read lease from this moment on the client's clock.

@@ -19,6 +19,7 @@ struct AccountRequest {
 };
 
 struct AccountAnswer {
+  static constexpr bool extensible = true;
   bool changed = false;                   // By this request, durably.
   std::optional<std::string> salt;        // Of the account that now has the name.
   std::optional<std::string> unarchived;  // Why the archive lacks a change, if it does.
@@ -26,7 +27,9 @@ struct AccountAnswer {
 
 // A command's first and only frame. Its first field tells it from a client's Hello.
 struct CommandHello {
-  static constexpr std::uint32_t current = 0x8000'0001;
+  static constexpr bool extensible = true;
+  static constexpr std::uint32_t earlier = 0x8000'0001;  // Until 0.4.0.
+  static constexpr std::uint32_t current = 0x8000'0003;
 
   std::uint32_t version = current;
   std::string secret;

@@ -5,6 +5,7 @@
 #include "cluster/status.hpp"
 #include "model/limits.hpp"
 #include "model/lineage.hpp"
+#include "protocol/release.hpp"
 #include "store/pages/page_version.hpp"
 #include "store/replica/store_copy.hpp"
 #include "store/space/space.hpp"
@@ -72,6 +73,7 @@ struct Report {
   std::uint64_t data_bytes = 0;      // Of its pages, those of revisions, and unfolded redo.
   std::uint64_t copied_bytes = 0;
   bool checks_copy = false;  // It has yet to read all that it was sent.
+  std::string release = protocol::Release::own().name;
 
   [[nodiscard]] bool needs_no_operator() const { return serving && register_works; }
   [[nodiscard]] bool disk_is_out() const {

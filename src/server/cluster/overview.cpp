@@ -110,7 +110,8 @@ MemberStatus status_of(const Parts& parts, const Address& address, const Report&
       .rank = report.rank,
       .checks_copy = heard && report.checks_copy,
       .votes = heard && report.seated && report.founding.number >= parts.founding.number,
-      .doubt = report.membership.doubt};
+      .doubt = report.membership.doubt,
+      .release = heard ? report.release : ""};
   if (leadership != nullptr && name != parts.name())
     member.trouble = leadership->trouble(name, now);
   if (parts.peers.is_foreign(name, now)) member.trouble = Trouble::other_history;

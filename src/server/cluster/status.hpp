@@ -56,6 +56,7 @@ struct MemberStatus {
   bool checks_copy = false;        // As in Report.
   bool votes = false;              // It has a running voter in the newest etcd.
   std::string doubt;               // As in Membership.
+  std::string release;             // Empty unless it has been heard lately.
 };
 
 // The cluster as one member sees it. The primary knows best.

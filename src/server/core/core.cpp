@@ -218,7 +218,7 @@ struct Core::State : Parts {
   }
 
   void keep_within(Session& requester, std::size_t total, std::size_t limit,
-                   std::size_t Session::* use, Time now) {
+                   std::size_t Session::*use, Time now) {
     if (total <= limit || !requester.open) return;
     std::size_t lacking = total - limit;
     Shortage shortage{&requester.peer, requester.*use, 0, lacking, use};
@@ -354,12 +354,11 @@ std::variant<Core::Admitted, Failure> Core::on_open(Peer peer, const protocol::H
   if (core.halted) return old_disk();
   if (auto failure = core.refusal(hello, now)) return std::move(*failure);
   if (!core.make_seat(peer, seats, now)) return server_full(seats < core.settings.sessions);
-  const Session& session =
-      core.sessions.open(std::move(peer), hello.label, std::move(responder), now);
+  const Session& session = core.sessions.open(std::move(peer), hello, std::move(responder), now);
   core.settle(now);
-  return Admitted{
-      {core.publisher.witness(), session.id, core.settings.read_lease, core.settings.session_lease},
-      session.holder};
+  return Admitted{{core.publisher.witness(), session.id, core.settings.read_lease,
+                   core.settings.session_lease, core.store.id_key(session.id)},
+                  session.holder};
 }
 
 void Core::on_message(SessionId id, MessageNumber number, protocol::ClientMessage& message,

@@ -48,7 +48,7 @@ Report::Report(const Parts& core, Time now)
 std::size_t Report::weight() const {
   std::size_t bytes = sizeof(Report) + laggards.size() * sizeof(Laggard);
   for (const Client& row : clients)
-    bytes += sizeof(row) + row.label.size() + row.peer.address.size();
+    bytes += sizeof(row) + row.label.size() + row.release.size() + row.peer.address.size();
   for (const Wait& row : waits) bytes += sizeof(row) + row.waiter.size() + row.holder.size();
   for (const Reader& row : snapshots) bytes += sizeof(row) + row.holder.size();
   for (const Claim& row : claims) bytes += sizeof(row) + row.holder.size() + row.ranges;
@@ -57,7 +57,7 @@ std::size_t Report::weight() const {
 }
 
 void Report::add_session(const Session& session, Time now) {
-  clients.push_back({session.id, session.peer, session.label,
+  clients.push_back({session.id, session.peer, session.label, session.release.name,
                      now - session.mailbox().summary().heard, session.transactions.size(),
                      session.callbacks.size()});
   for (const auto& [key, reader] : session.mailbox().views()) {

@@ -13,6 +13,7 @@ struct Report {
     SessionId session = 0;
     Peer peer;
     std::string label;
+    std::string release;
     Duration silent{};
     std::size_t transactions = 0;
     std::size_t unanswered_callbacks = 0;

@@ -18,13 +18,11 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 std::string in_quotes(ObjectId id) { return fmt::to_string(fmt::underlying(id)); }
 
 Json describe(const Report::Client& client) {
-  return {{"session", client.session},
-          {"account", client.peer.account},
-          {"address", client.peer.address},
-          {"label", client.label},
-          {"silent_seconds", seconds(client.silent)},
-          {"transactions", client.transactions},
-          {"unanswered_callbacks", client.unanswered_callbacks}};
+  return {
+      {"session", client.session},           {"account", client.peer.account},
+      {"address", client.peer.address},      {"label", client.label},
+      {"release", client.release},           {"silent_seconds", seconds(client.silent)},
+      {"transactions", client.transactions}, {"unanswered_callbacks", client.unanswered_callbacks}};
 }
 
 Json describe(const Report::Wait& wait) {
@@ -150,6 +148,7 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
   Json json{{"history", fmt::format("{:016x}", state.history)},
             {"epoch", fmt::format("{:016x}", state.epoch)},
             {"commit", state.commit},
+            {"release", protocol::Release::own().name},
             {"cpu_seconds", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
             {"metrics", host.metrics_address},
             {"problems", problems(store, host)},

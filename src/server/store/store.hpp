@@ -12,6 +12,7 @@
 #include "model/aside.hpp"
 #include "model/epoch.hpp"
 #include "model/redo.hpp"
+#include "model/sequence.hpp"
 #include "store/accounts.hpp"
 #include "store/as_member.hpp"
 #include "store/disk_state.hpp"
@@ -284,6 +285,9 @@ class Store {
   [[nodiscard]] bool full_of_large_commits() const;
   // Whether `id` is among the forced commits. From any thread; may wait for the disk.
   [[nodiscard]] Verdict outcome(const TransactionId& id);
+  // The key of a session of this epoch, and the check of any epoch's id. See model/sequence.hpp.
+  [[nodiscard]] sequences::Key id_key(std::uint64_t session) const;
+  [[nodiscard]] bool may_have_issued(const TransactionId& id) const;
   // For one follower of the log.
   [[nodiscard]] storage::LogTail& tail();
   [[nodiscard]] StoreStatus status() const;

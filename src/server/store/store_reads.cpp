@@ -77,4 +77,12 @@ Verdict Store::outcome(const TransactionId& id) {
   return state_->contents.ledger.verdict(id);
 }
 
+sequences::Key Store::id_key(std::uint64_t session) const {
+  return state_->contents.ledger.id_key({epochs().back().id, session});
+}
+
+bool Store::may_have_issued(const TransactionId& id) const {
+  return state_->contents.ledger.may_have_issued(id);
+}
+
 }  // namespace strake

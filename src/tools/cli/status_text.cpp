@@ -76,6 +76,7 @@ class Summary {
     std::vector<Row> rows = {
         {"server", fmt::format("commit {}, history {}, metrics on {}", now("/commit"),
                                cell(status_.at("history")), cell(status_.at("metrics")))},
+        {"release", cell(status_.at("release"))},
         {"work",
          fmt::format("{} commits, {} messages in, {} pages out, {} locks", count("commits"),
                      count("messages_received"), count("pages_sent"), count("locks_granted"))},
@@ -219,7 +220,8 @@ std::string status_text(const Json& status, std::size_t rows, const Json* earlie
 }
 
 std::string cluster_text(const Json& status) {
-  std::vector<Row> rows = {{"member", "address", "role", "in sync", "votes", "commit", "lag"}};
+  std::vector<Row> rows = {
+      {"member", "address", "role", "in sync", "votes", "commit", "lag", "release"}};
   for (const Json& member : status.at("members")) {
     const Json& voters = status.at("etcd_voters");
     const bool votes = std::count(voters.begin(), voters.end(), member.at("name")) > 0;
@@ -227,7 +229,8 @@ std::string cluster_text(const Json& status) {
         {cell(member.at("name")), cell(member.at("address")), cell(member.at("role")),
          member.at("in_sync") ? "yes" : "no", votes ? "yes" : "no", cell(member.at("commit")),
          member.at("role") == "copying" ? size_text(member.at("copied_bytes")) + " copied"
-                                        : size_text(member.at("lag_bytes"))});
+                                        : size_text(member.at("lag_bytes")),
+         cell(member.at("release"))});
   }
   return problems_of(status) + table(rows, "");
 }

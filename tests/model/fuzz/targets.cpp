@@ -12,8 +12,15 @@ namespace {
 template <class Message>
 bool accepts(Bytes input) {
   try {
-    const Buffer again = encode(decode<Message>(input));
-    check(std::ranges::equal(again.bytes(), input), "a message has one encoding");
+    Decoder decoder(input);
+    const Buffer again = encode(decoder.get<Message>());
+    decoder.require_done();
+    // What is left without a later release's additions must pass the same check.
+    if (decoder.skipped()) {
+      check(accepts<Message>(again.bytes()), "what is known of a message is a message");
+    } else {
+      check(std::ranges::equal(again.bytes(), input), "a message has one encoding");
+    }
     return true;
   } catch (const Malformed&) {
     return false;

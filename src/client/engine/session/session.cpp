@@ -55,6 +55,8 @@ struct ExpectedReply {
 Session::Session(PageCache& cache, const Welcome& welcome, Time greeted)
     : cache_(cache),
       id_(welcome.session),
+      id_key_(welcome.id_key),
+      server_(welcome.release),
       read_lease_(welcome.read_lease),
       session_lease_(welcome.session_lease),
       witness_(welcome.state),

@@ -111,6 +111,8 @@ class Session {
   [[nodiscard]] Time next_tick() const;
   // Counts one more read or write to disclose, and says whether there are enough for a message.
   [[nodiscard]] bool note_news() { return ++news_ >= most_news; }
+  // Puts a Failure in place of each reply that only a later release can read. Throws Malformed.
+  void refuse_unknown(std::span<protocol::Answer> answers) const;
   // Says whether a callback needs an answer. Throws Malformed.
   [[nodiscard]] bool receive(protocol::ServerMessage message, Time now);
 
@@ -127,6 +129,7 @@ class Session {
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }
   [[nodiscard]] CommitNumber horizon() const { return horizon_; }
   [[nodiscard]] std::uint64_t id() const { return id_; }
+  [[nodiscard]] sequences::Key id_key() const { return id_key_; }
   [[nodiscard]] Duration lease() const { return session_lease_; }
   [[nodiscard]] const Contested& contested() const { return contested_; }
   [[nodiscard]] Habits& habits() { return habits_; }
@@ -172,6 +175,8 @@ class Session {
   KnownTrees known_trees_;
   PageId page_limit_ = std::numeric_limits<PageId>::max();
   std::uint64_t id_;
+  sequences::Key id_key_;
+  protocol::Release server_;
   Duration read_lease_;
   Duration session_lease_;
   protocol::Witness witness_;

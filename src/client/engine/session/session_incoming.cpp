@@ -71,6 +71,20 @@ Failure read_too_early(ObjectId object) {
 
 }  // namespace
 
+void Session::refuse_unknown(std::span<Answer> answers) const {
+  for (Answer& answer : answers) {
+    if (!std::holds_alternative<UnknownReply>(answer.reply)) continue;
+    answer.reply =
+        Failure{Cause::misuse, fmt::format("the server is of release {:?}, and this library of {} "
+                                           "cannot read its reply; upgrade the client library",
+                                           server_.name, Release::own().name)};
+    // It may have committed. The session's end leaves it in doubt, and drops its stale copies.
+    if (call_for(answer).expected == Reply(Committed{}).index()) {
+      throw Malformed("only a later release can read its answer to a commit");
+    }
+  }
+}
+
 // N9: own commits, then notices, then pages.
 bool Session::receive(ServerMessage message, Time now) {
   ++received_;

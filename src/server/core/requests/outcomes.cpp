@@ -24,10 +24,6 @@ bool charge_for_fence(const Exchange& exchange, Session& owner) {
 // S3: makes sure that an id of this epoch never enters the log, unless it already has.
 std::optional<Failure> fence(const Exchange& exchange, const TransactionId& id) {
   const auto& [core, session, requester, now] = exchange;
-  if (!core.sessions.ever_opened(id.session)) {
-    return Failure{Cause::misuse,
-                   "no such transaction id has been issued; check it for a typing error"};
-  }
   Session* owner = core.sessions.find(id.session);
   if (owner == nullptr || !owner->open ||
       boost::icl::contains(owner->logged, sequences::ordinal(id.session, id.sequence)))
@@ -61,7 +57,12 @@ void answer(const Exchange& exchange, const protocol::AskOutcome& ask) {
                 "this server does not have the history of that transaction id: it is "
                 "from another database, or from before a restore"});
   }
-  if (id.epoch == epochs.back().id) {
+  const bool is_current = id.epoch == epochs.back().id;
+  if (!core.store.may_have_issued(id) || (is_current && !core.sessions.ever_opened(id.session))) {
+    return exchange.reply(Failure{
+        Cause::misuse, "no such transaction id has been issued; check it for a typing error"});
+  }
+  if (is_current) {
     if (const auto failure = fence(exchange, id)) return exchange.reply(*failure);
   }
   const auto tell = [&sessions = core.sessions, to = requester, id] {

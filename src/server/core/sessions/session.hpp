@@ -67,6 +67,7 @@ struct Session {
   SessionId id = 0;
   Peer peer;
   std::string label;
+  protocol::Release release;                  // Of its client's library.
   std::shared_ptr<coherence::Holder> holder;  // The part that other threads share.
   std::weak_ptr<Responder> responder;
   std::optional<std::uint64_t> identity;  // Its client's secret.

@@ -10,13 +10,14 @@ std::string describe(const Session& session, const std::string& label) {
   return fmt::format("{} ({:?})", session.peer.account, shown);
 }
 
-Session& Sessions::open(Peer peer, std::string label, std::weak_ptr<Responder> responder,
+Session& Sessions::open(Peer peer, const protocol::Hello& hello, std::weak_ptr<Responder> responder,
                         Time now) {
   auto& session = sessions_[++last_id_];
   auto holder = std::make_shared<coherence::Holder>(last_id_, peer.role, visible_, limits_, now);
   session = std::make_unique<Session>(Session{.id = last_id_,
                                               .peer = std::move(peer),
-                                              .label = std::move(label),
+                                              .label = hello.label,
+                                              .release = hello.release,
                                               .holder = std::move(holder),
                                               .responder = std::move(responder)});
   connected_[last_id_] = session.get();

@@ -20,7 +20,8 @@ class Sessions {
                 .waiting_requests = settings.waiting_requests,
                 .unseen_changes = settings.unseen_changes} {}
 
-  Session& open(Peer peer, std::string label, std::weak_ptr<Responder> responder, Time now);
+  Session& open(Peer peer, const protocol::Hello& hello, std::weak_ptr<Responder> responder,
+                Time now);
   // Nothing more is sent to it, and its connection waits for hang_up(). find() still finds it.
   void close(Session& session);
   // Closes the connection of a closed session, which may have been forgotten since.

@@ -139,6 +139,7 @@ nlohmann::ordered_json to_json(const cluster::Status& status) {
                        {"commit", member.commit},
                        {"lag_bytes", member.lag_bytes},
                        {"copied_bytes", member.copied_bytes},
+                       {"release", member.release.empty() ? Json() : Json(member.release)},
                        {"trouble", well ? Json() : Json(describe(member.trouble))}});
   }
   const auto primary = serving_primary(status);

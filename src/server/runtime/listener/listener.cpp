@@ -41,7 +41,8 @@ struct Refusal : std::runtime_error {
                             "{}; {}",
                             version, protocol::version,
                             version < protocol::version
-                                ? "upgrade the client library, and rebuild the program with it"
+                                ? "upgrade the client library. If it is linked statically, or "
+                                  "older than 0.3.0, rebuild the program"
                                 : "upgrade the server"));
 }
 
@@ -195,6 +196,10 @@ bool Listener::receive(std::uint64_t number, PendingClient& pending_client,
   if (kind == probe_hello) {
     channel.send(probe_hello);
     return false;
+  }
+  if (kind == CommandHello::earlier) {
+    throw Refusal(Cause::denied, fmt::format("the server is of release {}; use that `strake`",
+                                             protocol::Release::own().name));
   }
   if (kind < protocol::version) refuse_version(kind);  // It could not be sent on.
   return routing_.visit([&](const Routing::State& route) {

@@ -2,7 +2,6 @@
 
 #include "base/codec.hpp"
 #include "base/steps.hpp"
-#include "model/sequence.hpp"
 
 namespace strake::storage {
 
@@ -30,7 +29,9 @@ bool SessionVerdicts::contains(std::uint64_t sequence) const {
 }
 
 Ledger::Ledger(Disk& disk, std::uint64_t salt)
-    : extents_{{tree_file, system_pages}, {chunk_file, system_pages}}, receipts_(disk, salt) {}
+    : salt_(salt),
+      extents_{{tree_file, system_pages}, {chunk_file, system_pages}},
+      receipts_(disk, salt) {}
 
 void Ledger::add(const Receipt& receipt) {
   const MutexLock lock(mutex_);
@@ -112,6 +113,23 @@ Verdict Ledger::verdict(const TransactionId& id) {
   } catch (const DiskError&) {
     return {Outcome::committed};
   }
+}
+
+bool Ledger::may_have_issued(const TransactionId& id) const {
+  if (sequences::is_keyed(id.sequence)) {
+    return sequences::was_issued(id_key({id.epoch, id.session}), id.sequence);
+  }
+  // No earlier release runs after this one. It has the last epoch, and any with a keyed verdict.
+  const MutexLock lock(mutex_);
+  for (const Epoch& epoch : epochs_) {
+    const auto first = sessions_.lower_bound({epoch.id, 0});
+    const bool has_keyed_verdict = first != sessions_.end() && first->first.epoch == epoch.id &&
+                                   !first->second.ranges.empty() &&
+                                   sequences::is_keyed(first->second.ranges.back().last);
+    if (has_keyed_verdict) return false;
+    if (epoch.id == id.epoch) return epoch.id != epochs_.back().id;
+  }
+  return false;
 }
 
 std::vector<Epoch> Ledger::epochs() const {

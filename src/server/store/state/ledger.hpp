@@ -2,6 +2,7 @@
 #include <map>
 
 #include "base/mutex.hpp"
+#include "model/sequence.hpp"
 #include "store/state/account_history.hpp"
 #include "store/state/packed_ranges.hpp"
 #include "store/state/root.hpp"
@@ -39,6 +40,12 @@ class Ledger {
   void restore(SessionRecord record);  // Throws Malformed if it knows the session.
 
   [[nodiscard]] Verdict verdict(const TransactionId& id);
+  // The salt is the one secret that all members share, and that outlasts a rekey.
+  [[nodiscard]] sequences::Key id_key(SessionKey key) const {
+    return sequences::session_key(salt_, key.epoch, key.session);
+  }
+  // False if no client was given that id. Those of a release before 0.5.0 cannot be checked.
+  [[nodiscard]] bool may_have_issued(const TransactionId& id) const;
   [[nodiscard]] std::vector<Epoch> epochs() const;
   [[nodiscard]] LoggedTerm term() const;
   [[nodiscard]] std::vector<Extent> extents() const;
@@ -56,6 +63,7 @@ class Ledger {
  private:
   void pack_older(SessionKey key, SessionVerdicts& verdicts) STRAKE_REQUIRES(mutex_);
 
+  const std::uint64_t salt_;
   mutable Mutex mutex_;
   std::vector<Epoch> epochs_ STRAKE_GUARDED_BY(mutex_);
   LoggedTerm term_ STRAKE_GUARDED_BY(mutex_);
