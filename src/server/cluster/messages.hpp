@@ -14,9 +14,8 @@
 // What members say to each other. Each message is encoded by base/codec.hpp. Any may be lost.
 namespace strake::cluster {
 
-// Members whose versions differ refuse each other. It is apart from the clients' protocol, so that
-// a release which changes only that can be rolled out. It covers the log's groups and a copy's
-// files.
+// Members whose versions differ refuse each other. It covers the log's groups and a copy's files.
+// A message gains a field or a kind without a new version: see base/additions.hpp.
 inline constexpr std::uint32_t protocol_version = 3;
 
 // No encoded message is larger.

@@ -73,6 +73,7 @@ struct Status {
   std::string waiting_for;
   std::vector<MemberStatus> members;
   std::vector<std::string> other_problems;  // Which the host finds, such as broken links.
+  Names of_other_versions;  // These run, but speak another version of the members' protocol.
 };
 
 }  // namespace strake::cluster

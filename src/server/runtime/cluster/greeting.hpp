@@ -45,9 +45,15 @@ struct ArchivePath {
   std::string path;
 };
 
+// How a post of a later release is read. It counts as lost, as any may be.
+struct UnknownPost {
+  static constexpr bool stands_in = true;
+  [[nodiscard]] static UnknownPost in_place_of(const auto& /*known*/) { return {}; }
+};
+
 // A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
 using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState, SentOn,
-                          ArchivePath>;
+                          ArchivePath, UnknownPost>;
 
 // The rest are from commands. Each gets one MembersReply. rights.hpp says who may give which.
 struct AskOverview {};
@@ -73,9 +79,19 @@ struct CheckStore {
 // The member takes no more part, answers and stops for good.
 struct Dissolve {};
 
+// How a command of a later release is read. It is refused.
+struct UnknownCommand {
+  static constexpr bool stands_in = true;
+  [[nodiscard]] static UnknownCommand in_place_of(const auto& /*known*/) { return {}; }
+};
+
+// In every version, a member's refusal of another version has these words.
+inline constexpr std::string_view of_the_members_protocol = "of the members' protocol";
+
 struct Greeting {
+  static constexpr bool extensible = true;
   using Request = std::variant<OpenLink, AskOverview, AskBootstrap, Vouch, SwitchOver, AddMember,
-                               Dissolve, CheckStore>;
+                               Dissolve, CheckStore, UnknownCommand>;
 
   std::uint32_t protocol = cluster::protocol_version;
   std::string account;  // An administrator's, or empty.
@@ -98,6 +114,7 @@ struct Bootstrap {
 };
 
 struct Overview {
+  static constexpr bool extensible = true;
   cluster::Name name;  // Of the member that gives it.
   cluster::Status status;
   std::vector<std::string> own_problems;  // Such as a single server could have.

@@ -54,6 +54,16 @@ void Links::on_called_by(const cluster::Address& member) {
   }
 }
 
+cluster::Names Links::of_other_versions() const {
+  cluster::Names found;
+  for (const auto& [name, link] : links_) {
+    if (link.listed && link.last_problem.find(of_the_members_protocol) != std::string::npos) {
+      found.push_back(name);
+    }
+  }
+  return found;
+}
+
 std::vector<Reach::Target> Links::working() const {
   std::vector<Reach::Target> found;
   for (const auto& [name, link] : links_) {
@@ -123,6 +133,7 @@ void Links::dial(Link& link, Line& line) {
 void Links::on_frame(Link& link, Line& line, const Buffer& frame) {
   const cluster::Name from = link.member.name;
   auto post = decode<Post>(Decoder(frame, least_shared_part));
+  if (std::holds_alternative<UnknownPost>(post)) return;
   if (const auto* refusal = std::get_if<protocol::Failure>(&post)) {
     return on_lost(link, line, refusal->message, rest_after_refusal);
   }

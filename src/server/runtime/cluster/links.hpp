@@ -35,6 +35,8 @@ class Links {
   [[nodiscard]] std::vector<Reach::Target> working() const;
   // A line for each member at whose address another generation has answered since it was heard.
   [[nodiscard]] std::vector<std::string> other_generations() const;
+  // The members that last refused it for its version of the protocol.
+  [[nodiscard]] cluster::Names of_other_versions() const;
 
  private:
   // The connection for one lane.

@@ -315,6 +315,7 @@ cluster::Status MemberHost::status_at(Time now) {
   add_broken_links(status, [this](const cluster::Name& from) {
     return from == self_.name ? links_.working() : heard_[from].reach.working;
   });
+  add_other_versions(status, links_.of_other_versions());
   for (const cluster::Name& name : port_.cloned()) {
     status.other_problems.push_back(
         fmt::format("{}{}, and is ignored; stop it", clone_problem, name));

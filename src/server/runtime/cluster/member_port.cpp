@@ -111,10 +111,13 @@ void MemberPort::greet(std::uint64_t number, const Buffer& frame) {
   if (const auto version = Decoder(frame.bytes()).get<std::uint32_t>();
       version != cluster::protocol_version) {
     return answer(number,
-                  denial(fmt::format("{} speaks version {} of the members' protocol, not {}", self_,
-                                     cluster::protocol_version, version)));
+                  denial(fmt::format("{} speaks version {} {}, not {}", self_,
+                                     cluster::protocol_version, of_the_members_protocol, version)));
   }
   auto greeting = decode<Greeting>(frame.bytes());
+  if (std::holds_alternative<UnknownCommand>(greeting.request)) {
+    return answer(number, protocol::unknown_request());
+  }
   const auto* opening = std::get_if<OpenLink>(&greeting.request);
   if (opening == nullptr) {
     return events_.on_command(std::move(greeting), [this, number](const MembersReply& given) {

@@ -19,6 +19,14 @@ std::vector<Port> ports_missing_from(const std::vector<Reach::Target>& reached,
   return ports;
 }
 
+std::string differing_releases(const cluster::Status& status) {
+  return fmt::format(
+      "the members' releases differ: that of {} cannot work with the rest. Upgrade every member "
+      "to one release, and the cluster goes on by itself{}",
+      fmt::join(status.of_other_versions, " and "),
+      serving_primary(status) ? "" : ". Those of another release may be serving meanwhile");
+}
+
 }  // namespace
 
 std::optional<cluster::Address> serving_primary(const cluster::Status& status) {
@@ -44,6 +52,7 @@ bool has_lost_etcd(const cluster::Status& status) {
 }
 
 std::string obstacle_in(const cluster::Status& status) {
+  if (!status.of_other_versions.empty()) return differing_releases(status);
   const bool hears_nobody =
       std::ranges::count(status.members, cluster::Role::unknown, &cluster::MemberStatus::role) >= 2;
   return "nobody serves: the cluster is waiting for " +
@@ -79,7 +88,20 @@ void add_broken_links(
   status.can_lose_one &= hidden_from_clients.size() <= 1;
 }
 
+void add_other_versions(cluster::Status& status, cluster::Names members) {
+  if (members.empty()) return;
+  status.of_other_versions = std::move(members);
+  status.can_lose_one = false;
+  // Any other advice would take those members for lost.
+  if (!status.waiting_for.empty()) status.waiting_for = "all members to have one release";
+}
+
 std::vector<std::string> problems_in(const cluster::Status& status) {
+  if (!status.of_other_versions.empty()) {
+    std::vector<std::string> problems{differing_releases(status)};
+    std::ranges::copy(status.other_problems, std::back_inserter(problems));
+    return problems;
+  }
   std::vector<std::string> problems;
   if (!serving_primary(status)) problems.push_back(obstacle_in(status));
   if (!status.register_answers) {

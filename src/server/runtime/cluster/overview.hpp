@@ -19,6 +19,8 @@ inline constexpr std::string_view clone_problem = "a second machine runs a copy 
 void add_broken_links(
     cluster::Status& status,
     const std::function<std::vector<Reach::Target>(const cluster::Name&)>& working);
+// Likewise for members that refuse this one for its release.
+void add_other_versions(cluster::Status& status, cluster::Names members);
 // What an operator should know of, or act on.
 [[nodiscard]] std::vector<std::string> problems_in(const cluster::Status& status);
 // Likewise from several members, of which the best informed is first.
