@@ -206,8 +206,7 @@ class Decoder {
 
   template <class T>
   [[nodiscard]] T get() {
-    T value{};
-    fill<CodecLayout{}>(value);
+    T value = make<CodecLayout{}, T>();
     if (!understood_) throw Malformed("it has an addition that only a later release can read");
     return value;
   }
@@ -225,6 +224,13 @@ class Decoder {
 
  private:
   template <CodecLayout outer, class T>
+  [[nodiscard]] T make() {
+    T value{};
+    fill<outer>(value);
+    return value;
+  }
+
+  template <CodecLayout outer, class T>
   void fill(T& value) {
     read<outer.of<T>()>(value);
   }
@@ -240,9 +246,7 @@ class Decoder {
     } else if constexpr (Scalar<T>) {
       value = load<T>(take(sizeof value).data());
     } else if constexpr (SelfChecking<T>) {
-      std::remove_cvref_t<decltype(value.encoded())> encoded{};
-      fill<layout>(encoded);
-      value = T::parse(std::move(encoded));
+      value = T::parse(make<layout, std::remove_cvref_t<decltype(value.encoded())>>());
     } else if constexpr (List<T>) {
       const std::uint32_t count = get_count<layout>();
       value.reserve(std::min<std::size_t>({count, rest_.size(), 256}));
@@ -273,9 +277,7 @@ class Decoder {
 
   template <CodecLayout layout, class T>
   void read(std::optional<T>& value) {
-    bool present = false;
-    fill<layout>(present);
-    if (present) fill<layout>(value.emplace(T{}));
+    if (make<layout, bool>()) fill<layout>(value.emplace(T{}));
   }
 
   template <CodecLayout layout, class... T>
