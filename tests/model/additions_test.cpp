@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fuzz/targets.hpp"
+#include "protocol/heartbeat.hpp"
 #include "protocol/replies.hpp"
 #include "random_data.hpp"
 #include "support/later_release.hpp"
@@ -88,6 +89,18 @@ TEST(Additions, AreSkippedOrRefuseOnlyWhatHoldsThem) {
 
 TEST(Additions, ThatAreRequiredRefuseAllOfAMessageWithNoStandIn) {
   EXPECT_THROW(read_as<OldLetter>(NewLetter{{NewOrder{}}, 9, {true}}), Malformed);
+}
+
+TEST(Additions, FitEveryValueThatTravelsAlone) {
+  const auto expect_skipped = []<class T>(const T& value) {
+    EXPECT_EQ(later::bytes(decode<T>(bytes_of(later::with_field<Skippable>(value)))),
+              later::bytes(value));
+  };
+  expect_skipped(protocol::Heartbeat{.answer = true});
+  expect_skipped(protocol::LinkAck{.taken = 7});
+  expect_skipped(protocol::Author{.account = "ann"});
+  expect_skipped(protocol::Hello{.account = "ann"});
+  expect_skipped(protocol::ClientMessage{.seen = 7});
 }
 
 TEST(Additions, AreRefusedInWhatIsStored) {

@@ -51,8 +51,6 @@ TEST_F(LaterClient, KeepsItsSessionAfterARefusal) {
   using protocol::ClientMessage;
   client.send_frame(encode(client.hello()));
   ASSERT_TRUE(std::holds_alternative<protocol::Welcome>(client.receive().value()));
-  client.send_frame({later::frame(later::with_field<Skippable>(protocol::Heartbeat{})),
-                     protocol::Frame::Kind::heartbeat});
   const auto refused = testing::VariantWith<protocol::Failure>(
       is_failure(protocol::Cause::misuse, "upgrade the server"));
   client.send_frame(later::frame(later::replacing(ClientMessage{}, &ClientMessage::request,

@@ -249,6 +249,7 @@ class Decoder {
       value = T::parse(make<layout, std::remove_cvref_t<decltype(value.encoded())>>());
     } else if constexpr (List<T>) {
       const std::uint32_t count = get_count<layout>();
+      value.clear();  // Its field may have a default.
       value.reserve(std::min<std::size_t>({count, rest_.size(), 256}));
       for (std::uint32_t i = 0; i < count; ++i) {
         value.push_back({});
@@ -277,6 +278,7 @@ class Decoder {
 
   template <CodecLayout layout, class T>
   void read(std::optional<T>& value) {
+    value.reset();
     if (make<layout, bool>()) fill<layout>(value.emplace(T{}));
   }
 
