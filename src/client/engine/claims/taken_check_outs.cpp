@@ -30,12 +30,11 @@ void TakenCheckOuts::remove(CheckOutNumber number) noexcept {
 }
 
 std::vector<CheckOutNumber> TakenCheckOuts::next_to_review() {
-  constexpr std::size_t batch = 256;
   std::vector<CheckOutNumber> numbers;
   ++takes_;
-  if (all_.size() < batch || takes_ < batch / 2) return numbers;
+  if (all_.size() < review_batch || takes_ < review_batch / 2) return numbers;
   takes_ = 0;
-  for (std::size_t i = 0; i < batch; ++i) {
+  for (std::size_t i = 0; i < review_batch; ++i) {
     if (!all_.front().lost && !all_.front().doubt) numbers.push_back(all_.front().number);
     all_.splice(all_.end(), all_, all_.begin());
   }

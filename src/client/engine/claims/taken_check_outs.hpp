@@ -42,6 +42,8 @@ class TakenCheckOuts {
   // Call at each check-out or check-in. Now and then it gives some to ask the server about, in
   // turn, so that those that other connections have checked in do not pile up.
   [[nodiscard]] std::vector<CheckOutNumber> next_to_review();
+  // The commit that carried those failed before the server looked at them.
+  void repeat_review() { takes_ = review_batch; }
   [[nodiscard]] Taken* find(CheckOutNumber number);
   // What a check-out covers, if this connection took it or has kept it from a listing.
   [[nodiscard]] const Cover* cover_of(CheckOutNumber number);
@@ -61,6 +63,8 @@ class TakenCheckOuts {
   }
 
  private:
+  static constexpr std::size_t review_batch = 256;
+
   std::list<Taken> all_;
   HashMap<CheckOutNumber, Cover> kept_;
   std::size_t takes_ = 0;

@@ -131,7 +131,11 @@ void Work::check_lost_check_outs(Lock& lock, const TakenCheckOuts::Cover& writte
 
 void Work::note_lost_check_out(Lock& lock, protocol::Failure& refusal,
                                std::span<const Redo> parts) {
-  if (refusal.cause != protocol::Cause::claim_lost || refusal.holder.empty()) return;
+  if (refusal.cause != protocol::Cause::claim_lost || refusal.holder.empty()) {
+    const auto& terms = check_out_terms_;
+    if (terms && terms->change && !terms->relied_on().empty()) client_.check_outs_.repeat_review();
+    return;
+  }
   std::istringstream numbers(refusal.holder);
   numbers.imbue(std::locale::classic());
   for (CheckOutNumber number = 0; numbers >> number;) {
