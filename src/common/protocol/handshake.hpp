@@ -57,8 +57,7 @@ struct Hello {
 
 // A Hello leaves out a lineage that lists more.
 inline constexpr std::size_t most_listed_generations = 1024;
-inline constexpr std::size_t most_hello_bytes =
-    1024 + (sizeof(Generation) + 1) * most_listed_generations;
+inline constexpr std::size_t most_hello_bytes = 1024 + sizeof(Generation) * most_listed_generations;
 
 // From a member of a cluster, before it answers a Hello and whenever the list changes. A single
 // server sends it, with no addresses, only if it has a generation.
