@@ -34,7 +34,7 @@ std::string with_field(const T& value) {
 
 // Those of a struct, with `replacement` for one of its fields.
 template <class T, class Field>
-std::string replacing(const T& value, Field T::*field, const std::string& replacement) {
+std::string replacing(const T& value, Field T::* field, const std::string& replacement) {
   std::string all;
   boost::pfr::for_each_field(value, [&](const auto& each) {
     all += static_cast<const void*>(&each) == &(value.*field) ? replacement : bytes(each);

@@ -44,17 +44,11 @@ class Malformed : public std::runtime_error {
 };
 
 template <class T>
-concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires {
-  typename T::period;
-};
+concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T> || requires { typename T::period; };
 template <class T>
-concept List = requires(T list) {
-  list.resize(0);
-};
+concept List = requires(T list) { list.resize(0); };
 template <class T>
-concept SelfChecking = requires(const T value) {
-  T::parse(value.encoded());
-};
+concept SelfChecking = requires(const T value) { T::parse(value.encoded()); };
 template <class T>
 concept Compact = T::compact;
 template <class T>
@@ -74,7 +68,7 @@ struct CodecLayout {
   [[nodiscard]] constexpr CodecLayout of() const {
     if (FixedLayout<T>) return {};
     return {short_numbers || Compact<T>, short_counts || Compact<T> || Extensible<T>,
-            (additions || Extensible<T>)&&!SelfChecking<T>};
+            (additions || Extensible<T>) && !SelfChecking<T>};
   }
   bool operator==(const CodecLayout&) const = default;
 };

@@ -218,7 +218,7 @@ struct Core::State : Parts {
   }
 
   void keep_within(Session& requester, std::size_t total, std::size_t limit,
-                   std::size_t Session::*use, Time now) {
+                   std::size_t Session::* use, Time now) {
     if (total <= limit || !requester.open) return;
     std::size_t lacking = total - limit;
     Shortage shortage{&requester.peer, requester.*use, 0, lacking, use};
