@@ -10,7 +10,7 @@ option(STRAKE_TESTS "Build the tests" OFF)
 option(STRAKE_PYTHON "Build the Python package" OFF)
 if(PROJECT_IS_TOP_LEVEL)
   option(CMAKE_UNITY_BUILD "Compile several files as one unit, which takes a third of the time" ON)
-  set(CMAKE_UNITY_BUILD_BATCH_SIZE 10 CACHE STRING "Files in each unit")
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 20 CACHE STRING "Files in each unit")
 endif()
 set(STRAKE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 

@@ -4,6 +4,8 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 jobs=${JOBS:-$(nproc)}
+# What every checkout may reuse.
+export STRAKE_CACHE=${STRAKE_CACHE:-${XDG_CACHE_HOME:-~/.cache}/strake}
 # For the interpreter that packages.txt installs.
 with_python=(-DSTRAKE_PYTHON=ON -DPython_EXECUTABLE=/usr/bin/python3)
 
@@ -50,7 +52,7 @@ conda_install() {
 # configure FOLDER [CMAKE_OPTION...]
 configure() { CMAKE_GENERATOR=${CMAKE_GENERATOR:-Ninja} cmake -S . -B "$@" --log-level=WARNING >/dev/null; }
 
-# build FOLDER [TARGET...]: at a low priority, since tests that keep real leases may run beside it.
+# build FOLDER [TARGET...]: at a low priority, since a real server may run beside it.
 build() {
   local folder=$1
   shift
@@ -63,13 +65,20 @@ build_tests() {
   folder=build
   if [[ -n ${SANITIZE:-} ]]; then
     folder=build-${SANITIZE%%,*}
-    options+=(-DSTRAKE_SANITIZE="$SANITIZE" -DCMAKE_CXX_FLAGS_RELEASE=-O1 -DCMAKE_UNITY_BUILD=ON)
+    options+=(-DSTRAKE_SANITIZE="$SANITIZE" -DCMAKE_CXX_FLAGS_RELEASE=-O1)
   fi
   # The interpreter is not built with ThreadSanitizer, which would then miss its locks.
   [[ ${SANITIZE:-} == thread ]] || options+=("${with_python[@]}")
   say "Building in $folder"
-  configure "$folder" "${options[@]}" -DCMAKE_UNITY_BUILD_BATCH_SIZE=10
+  configure "$folder" "${options[@]}"
   build "$folder"
+}
+
+export_sanitizer_options() {
+  export ASAN_OPTIONS=detect_stack_use_after_return=1:hard_rss_limit_mb=4096
+  export UBSAN_OPTIONS=print_stacktrace=1
+  # By default each process waits a second at exit, and one test runs hundreds in turn.
+  export TSAN_OPTIONS=halt_on_error=1:second_deadlock_stack=1:atexit_sleep_ms=50
 }
 
 # Only those that still run: the id of one that has ended may have passed to another process.

@@ -3,6 +3,9 @@ include(GoogleTest)
 
 # Most of the time that a test takes to compile goes on headers, so several files share a unit.
 set(CMAKE_UNITY_BUILD ON)
+if(NOT CMAKE_UNITY_BUILD_BATCH_SIZE EQUAL 0)  # As in scripts/lint, for one unit to a target.
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 10)  # Under a sanitizer even these take minutes.
+endif()
 
 # No test's server leaves an anchor on the real machine.
 file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/anchors.cmake

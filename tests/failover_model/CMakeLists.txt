@@ -9,7 +9,8 @@ target_link_libraries(strake-failover-model PRIVATE Boost::headers CLI11::CLI11 
 # Declares a search whose verdict must match `verdict`.
 function(search name verdict)
   add_test(NAME FailoverModel.${name} COMMAND strake-failover-model ${ARGN})
-  set_tests_properties(FailoverModel.${name} PROPERTIES PASS_REGULAR_EXPRESSION "states: ${verdict}")
+  set_tests_properties(FailoverModel.${name} PROPERTIES
+    LABELS simulated PASS_REGULAR_EXPRESSION "states: ${verdict}")
 endfunction()
 
 # Declares two searches with the same bounds: one is sound, and one lacks `rule` and loses a record.

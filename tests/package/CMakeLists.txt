@@ -5,7 +5,8 @@ if(NOT STRAKE_SANITIZE)
     add_test(NAME Package.${way}
       COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/use_library ${way} ${PROJECT_SOURCE_DIR}
               ${PROJECT_BINARY_DIR})
-    set_tests_properties(Package.${way} PROPERTIES ENVIRONMENT CXX=${CMAKE_CXX_COMPILER})
+    set_tests_properties(Package.${way} PROPERTIES
+      LABELS compiles ENVIRONMENT CXX=${CMAKE_CXX_COMPILER})
   endforeach()
   set_tests_properties(Package.FetchContent PROPERTIES PROCESSORS 4 COST 1000)
   add_test(NAME Package.Debian

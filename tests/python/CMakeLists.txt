@@ -25,6 +25,6 @@ if(NOT STRAKE_SANITIZE)
     add_test(NAME Python.pip.${way}
       COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/use_pip ${way} ${PROJECT_SOURCE_DIR}
               ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-    set_tests_properties(Python.pip.${way} PROPERTIES PROCESSORS 4 COST 1000)
+    set_tests_properties(Python.pip.${way} PROPERTIES LABELS compiles PROCESSORS 4 COST 1000)
   endforeach()
 endif()
