@@ -130,7 +130,9 @@ bool Cleaner::build_and_write(std::vector<Recipe> recipes, Output& output) {
       size += next->changes.empty() ? 0 : next->changes.front().place.size;
       some.push_back(std::move(*next));
     }
-    auto images = contents_.builder.build(std::move(some), Retry::no);  // That is left to mend().
+    auto images = readers_.count_during([&] {
+      return contents_.builder.build(std::move(some), Retry::no);  // That is left to mend().
+    });
     if (output.skips) std::erase_if(images, output.skips);
     if (!write(Stream::cleaned, images, 2 * options_.batch_bytes, output)) return false;
   }
@@ -236,8 +238,9 @@ Progress Cleaner::compact_set_aside(bool eager) {
 
 Progress Cleaner::empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_per_write) {
   Output output = begin_output();
-  const Progress progress = move_out(images_in(slab, std::max(usual_scan_read, bytes_per_write)),
-                                     eager, bytes_per_write, output);
+  auto images = readers_.count_during(
+      [&] { return images_in(slab, std::max(usual_scan_read, bytes_per_write)); });
+  const Progress progress = move_out(std::move(images), eager, bytes_per_write, output);
   if (progress == Progress::some && output.all_placed) contents_.file.slabs().finish_compacting();
   return progress;
 }

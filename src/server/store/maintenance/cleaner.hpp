@@ -1,5 +1,6 @@
 #pragma once
 #include "model/limits.hpp"
+#include "store/maintenance/readers.hpp"
 #include "store/state/contents.hpp"
 
 namespace strake::storage {
@@ -37,6 +38,8 @@ class Cleaner {
   Progress compact_set_aside(bool eager);
   // After a restart, reads one more slab into the cache, if the whole database fits there.
   Progress warm();
+  // Of those that fold or compact.
+  [[nodiscard]] const Readers& readers() const { return readers_; }
 
  private:
   [[nodiscard]] CommitNumber horizon(CommitNumber oldest_unfolded) const;
@@ -92,6 +95,7 @@ class Cleaner {
 
   Contents& contents_;
   const StoreOptions options_;
+  Readers readers_;
   std::atomic<std::uint64_t> bytes_per_change_ = limits::page;  // A moving average.
   std::atomic<std::uint64_t> bytes_folded_ = 0;
   std::atomic<std::size_t> prunes_earned_ = 0;

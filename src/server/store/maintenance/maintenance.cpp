@@ -67,6 +67,8 @@ bool Maintenance::step() {
   const bool warmed = warming_.take([&] { return cleaner_.warm(); }) == Progress::some;
   const bool eager = space_.wants_room();
   const bool alone = ++stepping_ == 1;
+  // A refusal needs only a survey, so it must not wait for a read that may have met a slow sector.
+  if (eager && !alone && others_only_read()) survey();
   const bool progressed = (alone || !eager) && do_jobs(eager);
   --stepping_;
   return progressed || warmed;
@@ -83,11 +85,17 @@ bool Maintenance::step_without_pages() {
   return tally.progressed;
 }
 
+bool Maintenance::others_only_read() const {
+  const unsigned reading = cleaner_.readers().count();  // First, so that it can only be too low.
+  return stepping_ == reading + 1;
+}
+
 void Maintenance::survey() {
+  const std::uint64_t reads_ended = cleaner_.readers().reads_ended();
   const std::uint64_t old = contents_.snapshots->can_release() ? contents_.old_version_bytes() : 0;
   space_.survey(
       excess(old, options_.old_version_bytes_when_short()) + contents_.index.unswept_bytes(),
-      [&] { return stepping_ == 1; });
+      [&] { return others_only_read() && cleaner_.readers().reads_ended() == reads_ended; });
   space_.note_follower(tail_.held_bytes() > log_.forced() % segments_.size());
   share_memory();
 }

@@ -66,6 +66,7 @@ class Maintenance {
   struct Tally;
 
   bool do_jobs(bool eager);
+  [[nodiscard]] bool others_only_read() const;
   void survey();
   void share_memory();
   void resize_files(bool eager, Tally& tally);

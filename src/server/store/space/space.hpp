@@ -79,8 +79,8 @@ class Space {
   [[nodiscard]] Admission check_small_record();
 
   // The rest is for maintenance. This asks the disk what is free. `expendable` is what
-  // expiring snapshots would add. `alone` says whether no other thread is at a job: the room that
-  // one is moving counts nowhere, so no commit is refused on such figures.
+  // expiring snapshots would add. `alone` says whether no other thread is moving room: that
+  // room counts nowhere, so no commit is refused on such figures.
   void survey(
       std::uint64_t expendable = 0, const std::function<bool()>& alone = [] { return true; });
   // Compaction has done what it can, so commits wait no longer for the room that backups left.
