@@ -79,18 +79,6 @@ void wait_for_reads(int file, long count) {
   std::this_thread::sleep_until(done);
 }
 
-// The first place that is read, or every place, holds up each read. Each of those leaves a file.
-void wait_for_a_stuck_sector(int file, off_t offset) {
-  static std::atomic<off_t> stuck = -1;
-  static std::atomic<int> readers = 0;
-  const bool everywhere = strikes("stuck-disk", file);
-  if (!everywhere && !strikes("stuck-sector", file)) return;
-  off_t known = -1;
-  if (!everywhere && !stuck.compare_exchange_strong(known, offset) && known != offset) return;
-  std::ofstream(setting("FAULT_SWITCH") + "." + std::to_string(++readers)).close();
-  while (strikes("stuck-sector") || strikes("stuck-disk")) std::this_thread::sleep_for(20ms);
-}
-
 // Each line of the switch's file has a place and its text. It is bad until that is overwritten.
 bool meets_a_bad_sector(int file, std::uint64_t offset, std::uint64_t size,
                         std::string_view fault = "bad-sectors") {
@@ -106,6 +94,18 @@ bool meets_a_bad_sector(int file, std::uint64_t offset, std::uint64_t size,
     if (found == text) return true;
   }
   return false;
+}
+
+// Holds up a read, which leaves a file that has its size.
+void wait_while_stuck(std::uint64_t size) {
+  static std::atomic<int> readers = 0;
+  std::ofstream(setting("FAULT_SWITCH") + "." + std::to_string(++readers)) << size;
+  while (strikes("stuck-sector") || strikes("stuck-disk")) std::this_thread::sleep_for(20ms);
+}
+
+// The places are given as for "bad-sectors".
+void wait_for_a_stuck_sector(int file, std::uint64_t offset, std::uint64_t size) {
+  if (meets_a_bad_sector(file, offset, size, "stuck-sector")) wait_while_stuck(size);
 }
 
 // As "bad-sectors", but once the file $FAULT_SWITCH.passing exists only four more reads fail.
@@ -146,7 +146,8 @@ extern "C" {
 
 ssize_t pread(int file, void* into, size_t size, off_t offset) {
   wait_for_reads(file, 1);
-  wait_for_a_stuck_sector(file, offset);
+  if (strikes("stuck-disk", file)) wait_while_stuck(size);
+  wait_for_a_stuck_sector(file, offset, size);
   const bool slow = strikes("slow-bad-read", file);
   if (slow) std::this_thread::sleep_for(2s);
   if (slow || strikes("bad-read", file) || meets_a_bad_sector(file, offset, size) ||
@@ -254,6 +255,7 @@ int io_submit(void* context, long count, iocb** requests) {
   wait_for_reads(file, count);
   if (strikes("bad-read", file)) return -EIO;
   for (const iocb* read : std::span(requests, count)) {
+    wait_for_a_stuck_sector(file, read->aio_offset, read->aio_nbytes);
     if (meets_a_bad_sector(file, read->aio_offset, read->aio_nbytes)) return -EIO;
     if (meets_a_passing_error(file, read->aio_offset, read->aio_nbytes)) return -EIO;
   }

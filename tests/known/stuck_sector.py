@@ -6,18 +6,52 @@ import json
 from pathlib import Path
 
 import strake
-from harness import HANG_TIME, MIB, Fault, Server, background, make_objects, read, require, within
+from harness import (
+    HANG_TIME,
+    MIB,
+    Fault,
+    Server,
+    background,
+    make_objects,
+    places_of,
+    read,
+    require,
+    within,
+)
 
 READING_THREADS = 32
 
 
+def mark_of(name):
+    return f"the mark of {name}."
+
+
+def marked(name, size):
+    """That many bytes, with a mark to aim a fault at. It is off the middle, where chunks meet."""
+    return (bytes(size * 3 // 7) + mark_of(name).encode()).ljust(size, b"\0")
+
+
+def sectors_of(server, name):
+    """The lines that aim a fault at each stored image that has this mark."""
+    return [f"{place} {mark_of(name)}" for place in places_of(server, mark_of(name).encode())]
+
+
 def alone_in_its_sector(db, file):
-    """Its page is larger than a sector, so no two such pages begin in the same one."""
+    """Its page is larger than a sector, so no two such pages have their marks in the same one."""
     with db.begin() as tx:
         part = tx.create(tx.create_file(file), b"0")
-        for _ in range(3):
-            tx.create_near(part, bytes(1900))
+        for data in bytes(1900), marked(file, 1900), bytes(1900):
+            tx.create_near(part, data)
     return part
+
+
+def make_filler(db, file):
+    def make(tx):
+        made = tx.create_file(file)
+        for i in range(10):
+            tx.create(made, marked(f"{file}, part {i}", MIB))
+
+    db.update(make)
 
 
 def ids_in(db, file):
@@ -37,7 +71,7 @@ class ColdServer(Server):
             self.other = alone_in_its_sector(db, "other")
             commit = self.status()["commit"]
             for i in range(16):  # More than its memory, so that a restart reads nothing ahead.
-                make_objects(db, 10, bytes(MIB), f"filler {i}")
+                make_filler(db, f"filler {i}")
 
         def stored():
             store = self.status()["store"]
@@ -49,7 +83,10 @@ class ColdServer(Server):
         require(within(HANG_TIME, stored), "the restart to settle")
 
     def gather_a_crowd(self, wanted, stuck, ask=read):
-        """Returns once a client has asked for each, and `stuck` reads wait for the disk."""
+        """Returns once a client has asked for each, and `stuck` reads wait for the disk.
+
+        A stuck sector is that of the first popular object.
+        """
 
         def try_to_ask(reader, subject):
             with contextlib.suppress(strake.Error):
@@ -62,7 +99,7 @@ class ColdServer(Server):
 
         readers = [self.connect(timeout=HANG_TIME) for _ in wanted]
         before = fetches()
-        self.fault.begin()
+        self.fault.begin(sectors_of(self, "hot 0"))
         for reader, subject in zip(readers, wanted, strict=True):
             background(try_to_ask, reader, subject)
         require(within(HANG_TIME, Path(f"{self.kind}.on.{stuck}").exists), "the reads to wait")

@@ -1,11 +1,23 @@
-"""A save that does not fit is refused while the server retries a slow bad sector."""
+"""A save that does not fit is refused while the server waits for a slow bad sector."""
 
 from pathlib import Path
 
 import strake
-from harness import HANG_TIME, MIB, Fault, Server, make_objects, read, require, small_disk, within
+from harness import (
+    HANG_TIME,
+    MIB,
+    Fault,
+    Server,
+    make_objects,
+    read,
+    replace_stored,
+    require,
+    small_disk,
+    within,
+)
+from stuck_sector import mark_of, marked, sectors_of
 
-MARK = b"the object on the bad sector"
+LARGEST_READ_OF_A_PAGE = MIB // 4  # Warming reads more at once.
 
 
 def fails_with(error, function, *arguments):
@@ -16,23 +28,46 @@ def fails_with(error, function, *arguments):
     return False
 
 
-def test_refusal():
-    sector = Fault("stuck-sector", "pages/images")
-    folder = small_disk("200m") / "db"
-    server = Server(folder=folder, memory="1GiB", launcher=sector.launcher)
+def stuck_reads():
+    return [int(size) for file in Path().glob("stuck-sector.on.*") if (size := file.read_text())]
+
+
+def stopped_server(sector):
+    """It has stored an object whose mark is in a sector that nothing else lies in."""
+    server = Server(folder=small_disk("200m") / "db", memory="1GiB", launcher=sector.launcher)
     db = server.connect(timeout=HANG_TIME)
-    [damaged] = make_objects(db, data=MARK)
+    [part] = make_objects(db, data=marked("a sound part", 16 << 10))
+    commit = server.status()["commit"]
     make_objects(db, 12, bytes(MIB), "filler")
-    require(within(HANG_TIME, lambda: server.status()["store"]["checkpoint"] > 0), "a checkpoint")
+    stored = within(HANG_TIME, lambda: server.status()["store"]["checkpoint"] >= commit)
+    require(stored, "a checkpoint")
     server.stop()
-    images = folder / "pages/images"
-    place = images.read_bytes().index(MARK)
-    with images.open("r+b") as file:
-        file.seek(place)
-        file.write(bytes(len(MARK)))
-    server.start()
-    db = server.connect(timeout=HANG_TIME)  # The sector stays stuck for good.
-    require(fails_with(strake.Corrupt, read, db, damaged), "the page to be damaged")
-    sector.begin()
-    require(within(HANG_TIME, Path("stuck-sector.on.1").exists), "the server to try it again")
+    return server, part
+
+
+def expect_a_refusal(db):
+    """The sector stays stuck for good."""
     assert fails_with(strake.StorageFull, make_objects, db, 90, bytes(MIB), "large")
+
+
+def test_while_a_damaged_page_is_tried_again():
+    sector = Fault("stuck-sector", "pages/images")
+    server, part = stopped_server(sector)
+    replace_stored(server, mark_of("a sound part").encode(), mark_of("a spoilt one").encode())
+    server.start()
+    db = server.connect(timeout=HANG_TIME)
+    require(fails_with(strake.Corrupt, read, db, part), "the page to be damaged")
+    sector.begin(sectors_of(server, "a spoilt one"))
+    retried = within(HANG_TIME, lambda: any(n <= LARGEST_READ_OF_A_PAGE for n in stuck_reads()))
+    require(retried, "the server to try it again")
+    expect_a_refusal(db)
+
+
+def test_while_the_cache_is_warmed():
+    sector = Fault("stuck-sector", "pages/images")
+    server, _ = stopped_server(sector)
+    sector.begin(sectors_of(server, "a sound part"))
+    server.start()
+    warming = within(HANG_TIME, lambda: any(n > LARGEST_READ_OF_A_PAGE for n in stuck_reads()))
+    require(warming, "the server to read its pages ahead")
+    expect_a_refusal(server.connect(timeout=HANG_TIME))
