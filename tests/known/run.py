@@ -22,6 +22,7 @@ SUITE = os.environ.get("STRAKE_SUITE", "Known")
 # A known bug may well hang. A test that must pass gets nearly as long as ctest gives any other.
 MOST_SECONDS = 120 if SUITE == "Known" else 540
 MOST_RESIDENT = 4 << 30
+STACKS = Path(__file__).resolve().parents[2] / "scripts/stacks"
 
 # A verdict is one of these, and then its reason.
 PASSED = "passed"
@@ -54,6 +55,8 @@ def run_case(module, case, verdict_file):
                 harness.show_ended_servers()
         traceback.print_exc()
         verdict = f"{kind_of(error)}: {type(error).__name__}: {error}"
+        if SUITE != "Known" and kind_of(error) != CANNOT_RUN:  # The servers die with this process.
+            Path(verdict_file).with_name("stacks").write_text(stacks_of_servers(os.getpgid(0)))
     Path(verdict_file).write_text(" ".join(verdict.split())[:400])
     os._exit(0)  # Threads of the test may be stuck.
 
@@ -66,16 +69,26 @@ def private_mounts():
 
 
 def living(group):
-    """The resident bytes of each process of the group that has not ended."""
-    sizes = []
+    """The name and resident bytes of each process of the group that has not ended, by its id."""
+    found = {}
     for process in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError, IndexError):
             if os.getpgid(int(process)) != group:
                 continue
-            fields = Path("/proc", process, "stat").read_text().rpartition(")")[2].split()
+            name, _, rest = Path("/proc", process, "stat").read_text().rpartition(")")
+            fields = rest.split()
             if fields[0] != "Z":
-                sizes.append(int(fields[21]) * os.sysconf("SC_PAGE_SIZE"))
-    return sizes
+                resident = int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
+                found[process] = name.partition("(")[2], resident
+    return found
+
+
+def stacks_of_servers(group):
+    servers = [process for process, (name, _) in living(group).items() if name == "strake"]
+    done = subprocess.run(
+        [sys.executable, STACKS, *servers], capture_output=True, text=True, check=False
+    )
+    return done.stdout + done.stderr
 
 
 def watch(test):
@@ -84,7 +97,7 @@ def watch(test):
     while not os.waitid(os.P_PID, test.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
         if time.monotonic() > deadline:
             return f"{HUNG}: it had not ended after {MOST_SECONDS} s"
-        if sum(living(test.pid)) > MOST_RESIDENT:
+        if sum(size for _, size in living(test.pid).values()) > MOST_RESIDENT:
             return f"{OUT_OF_MEMORY}: it took over {MOST_RESIDENT >> 30} GiB"
         time.sleep(0.25)
     return None
@@ -100,7 +113,7 @@ def end(test):
 
 def supervise(module, case):
     with tempfile.TemporaryDirectory(prefix="strake-known-", ignore_cleanup_errors=True) as folder:
-        verdict, output = Path(folder, "verdict"), Path(folder, "output")
+        verdict, output, stacks = (Path(folder, name) for name in ("verdict", "output", "stacks"))
         child = [sys.executable, "-u", Path(__file__).resolve(), module, case, verdict]
         # Not a pipe, which a process that outlived the test would keep open.
         with output.open("w") as file:
@@ -115,8 +128,12 @@ def supervise(module, case):
             )
         try:
             stopped = watch(test)
+            if stopped:
+                stacks.write_text(stacks_of_servers(test.pid))
         finally:
             end(test)
+        if stacks.exists():
+            print(stacks.read_text())
         print(output.read_text(errors="replace")[-8000:])
         if verdict.exists():
             return verdict.read_text()

@@ -1,6 +1,7 @@
 add_library(strake_test_support STATIC process.cpp server_process.cpp)
 target_include_directories(strake_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_compile_definitions(strake_test_support PRIVATE STRAKE_PROGRAM="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/strake")
+target_compile_definitions(strake_test_support PRIVATE
+  STRAKE_PROGRAM="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/strake" STRAKE_STACKS="${PROJECT_SOURCE_DIR}/scripts/stacks")
 target_link_libraries(strake_test_support PUBLIC strake_base GTest::gtest)
 add_dependencies(strake_test_support strake)
 add_library(strake_sim_disk STATIC sim_disk.cpp)

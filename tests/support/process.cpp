@@ -113,9 +113,16 @@ bool Process::running() const {
 
 int Process::wait(std::chrono::seconds limit) const {
   if (exit_.wait_for(limit) != std::future_status::ready) {
-    throw std::runtime_error("a process did not end in time; it wrote:\n" + err());
+    throw std::runtime_error("a process did not end in time; it wrote:\n" + err() + stacks());
   }
   return exit_.get();
+}
+
+std::string Process::stacks() const {
+  if (!running()) return {};
+  const Process printer({STRAKE_STACKS, std::to_string(pid_)});
+  printer.exit_.wait();  // It has a limit of its own.
+  return printer.out() + printer.err();
 }
 
 Ran run(const Command& command, std::string_view input) {

@@ -70,6 +70,8 @@ class Process {
   // What it has written so far.
   [[nodiscard]] std::string out() const { return read_file(files_.path() / "out"); }
   [[nodiscard]] std::string err() const { return read_file(files_.path() / "err"); }
+  // Where its threads are, for a test that has failed. Empty if it has ended.
+  [[nodiscard]] std::string stacks() const;
 
  private:
   TempFolder files_;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <iostream>
 
 #include <gtest/gtest.h>
 
@@ -55,6 +56,8 @@ ServerProcess::ServerProcess(ServerOptions options) : options_(std::move(options
 
 ServerProcess::~ServerProcess() {
   try {
+    if (up_ && (testing::Test::HasFailure() || std::uncaught_exceptions() > 0))
+      std::cout << process_->stacks();
     if (up_) stop();
   } catch (const std::exception& error) {
     ADD_FAILURE() << error.what();
@@ -78,7 +81,7 @@ void ServerProcess::start_waiting() {
   const auto has = [this](const char* words) { return log().find(words) != std::string::npos; };
   std::ignore = eventually([&] { return has("nobody is served") || has(" ready ") || !running(); });
   if (has(" ready ") || !has("nobody is served")) {
-    throw std::runtime_error("the server did not wait:\n" + log());
+    throw std::runtime_error("the server did not wait:\n" + log() + process_->stacks());
   }
 }
 
@@ -91,7 +94,7 @@ void ServerProcess::start_unchecked() {
 void ServerProcess::await_ready() {
   const auto ready = [this] { return log().find(" ready ") != std::string::npos; };
   if (!eventually([&] { return ready() || !process_->running(); }) || !ready()) {
-    throw std::runtime_error("the server did not start:\n" + log());
+    throw std::runtime_error("the server did not start:\n" + log() + process_->stacks());
   }
   up_ = true;
 }
