@@ -104,17 +104,7 @@ void ReplicatedLog::push(Group group, Origin origin, std::uint64_t growth) {
   check(group.begin == last().end, "a group follows the one before it");
   Summary after = last();
   after.add(group, growth);
-  const auto revokes = [](const LogRecord& record) {
-    const auto* accounts = std::get_if<SharedAccountRecord>(&record);
-    return accounts != nullptr && !std::holds_alternative<AccountAdded>((**accounts).change);
-  };
-  if (std::ranges::any_of(group.records, revokes)) revocation_end_ = group.end.address;
   pending_.push_back({std::move(group), origin, std::move(after)});
-}
-
-bool ReplicatedLog::has_hidden_revocation() const {
-  const MutexLock lock(mutex_);
-  return std::min(revocation_end_, last().end.address) > visible_.address;
 }
 
 LogProgress ReplicatedLog::progress() const {

@@ -104,8 +104,6 @@ class ReplicatedLog {
   [[nodiscard]] bool is_cramped() const {
     return parts_.space.short_after(parts_.maintenance.backlog_limit());
   }
-  // Whether a record that is not yet visible revokes or replaces accounts.
-  [[nodiscard]] bool has_hidden_revocation() const;
   // Whether the opening record is visible.
   [[nodiscard]] bool opened() const { return opened_; }
   [[nodiscard]] const std::string& halted() const { return halted_; }
@@ -186,7 +184,6 @@ class ReplicatedLog {
   std::uint64_t durable_if_marked_ STRAKE_GUARDED_BY(mutex_) = 0;
   bool leads_ STRAKE_GUARDED_BY(mutex_) = false;
   std::uint64_t opening_end_ STRAKE_GUARDED_BY(mutex_) = 0;
-  std::uint64_t revocation_end_ STRAKE_GUARDED_BY(mutex_) = 0;  // Of the last group that had one.
   bool writing_ STRAKE_GUARDED_BY(mutex_) = false;
   bool cut_ STRAKE_GUARDED_BY(mutex_) = false;  // The writer has yet to go back to `forced_`.
   bool mark_every_force_ STRAKE_GUARDED_BY(mutex_) = false;
