@@ -217,7 +217,6 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
                  store.newest().commit(), capacity);
     alarm.guard([&context] { context.run(); });
-    if (!alarm.sounded()) signals.reset();
     try {
       alarm.rethrow_if_sounded();
     } catch (const std::exception& error) {
@@ -225,7 +224,7 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
     }
     mark_if_behind(folder, alarm);  // At once, since stopping may take long or be cut short.
     alarm.guard([&] {
-      if (signals && !store.log_was_removed()) signals.reset();  // Or a signal would lose commits.
+      if (!store.log_was_removed()) signals.reset();  // Or a signal would lose commits.
     });
     spdlog::info("stopping");
   }
