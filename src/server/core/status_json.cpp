@@ -133,7 +133,7 @@ Json problems(const StoreStatus& store, const HostReport& host) {
   if (store.largest_revision && store.revision_bytes > store.revision_limit / 5 * 4) {
     list.push_back(
         fmt::format("revisions keep over 80% of `revision-limit`, or of what the disk has room "
-                    "for; drop one. The largest is {:?}, of account {}",
+                    "for; drop one. The largest is {:?}, of account {:?}",
                     store.largest_revision->revision.name, store.largest_revision->account));
   }
   return list;

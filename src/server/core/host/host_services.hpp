@@ -28,7 +28,9 @@ struct HostReport {
     Duration round_trip{};
   };
 
-  std::vector<std::string> problems;  // What an operator should act on.
+  // What an operator should act on. Whatever a user has named must be in double quotes, by which
+  // /health leaves it out.
+  std::vector<std::string> problems;
   Latencies flushes;
   Latencies worker_waits;  // Of requests that have arrived, until a worker takes them up.
   std::vector<Threads> threads;

@@ -29,6 +29,14 @@ using Request = http::request<http::empty_body>;
 constexpr std::size_t most_connections = 16;
 constexpr auto time_for_a_request = 5s;
 
+// Problems quote whatever users have named. All from the first quote to the last goes, so that no
+// quote in a name or a path can bring a name out.
+std::string without_names(std::string problem) {
+  const auto first = problem.find('"');
+  if (first == std::string::npos) return problem;
+  return problem.replace(first, problem.rfind('"') + 1 - first, "(see `strake status`)");
+}
+
 std::pair<http::status, std::string> answer(const Request& request, const Monitor::Source& source) {
   const auto path = request.target().substr(0, request.target().find('?'));
   if (path != "/metrics" && path != "/health") {
@@ -40,7 +48,7 @@ std::pair<http::status, std::string> answer(const Request& request, const Monito
   if (path == "/metrics") return {http::status::ok, prometheus_text(status)};
 
   std::string problems;
-  for (const auto& problem : status.at("problems")) problems += problem.get<std::string>() + '\n';
+  for (const auto& problem : status.at("problems")) problems += without_names(problem) + '\n';
   if (problems.empty()) return {http::status::ok, "ok\n"};
   return {http::status::service_unavailable, problems};
 }
