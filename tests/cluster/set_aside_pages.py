@@ -1,29 +1,132 @@
-"""`lost --give-up` refuses while any member could put something back."""
+"""No command destroys the last sound copy of a page that is set aside."""
+
+import contextlib
+import os
 
 from machines import Cluster
 
-from harness import Server, make_objects, places_of, read, require, succeed
+from harness import (
+    MIB,
+    UNAVAILABLE,
+    Server,
+    cli,
+    make_objects,
+    mount,
+    places_of,
+    read,
+    require,
+    succeed,
+    write,
+)
 from operating import flip, stop_with_pages_stored
 
+PART = b"a confirmed part"
 
-def test_after_a_switchover():
+
+def readable_only_on_a_standby(others_disks=None):
+    """Nothing has read the page since it healed, so no other member has been given it."""
     cluster = Cluster()
     first, joiner = cluster.machines[:2]
+    for machine in cluster.others(first) if others_disks else []:
+        machine.folder = (
+            mount(machine.name, "-t", "tmpfs", "-o", f"size={others_disks}", "small") / "db"
+        )
     server = Server(folder=first.folder)
     with server.connect() as db:
-        [part] = make_objects(db, data=b"a confirmed part")
+        [part] = make_objects(db, data=PART)
     stop_with_pages_stored(server)
-    images, places = first.folder / "pages/images", places_of(server, b"a confirmed part")
+    images, places = first.folder / "pages/images", places_of(server, PART)
     flip(images, *places)
     server.start()
     require("set aside" in succeed(server.cli("lost", "--erase")), "a page that is set aside")
     server.stop()
     cluster.grow(cluster.begin())
     flip(images, *places)
-    require("which can be read" in succeed(cluster.cli("lost")), "the page to read again")
     cluster.switch_over("--to", joiner.name)
     cluster.await_whole()
-    cluster.cli("lost", "--give-up")
-    cluster.switch_over("--to", first.name)
+    return cluster, first, part
+
+
+def expect_it_back(cluster, part):
     succeed(cluster.cli("lost", "--put-back"))
-    assert read(cluster.connect(), part) == b"a confirmed part", "it was destroyed"
+    assert read(cluster.connect(), part) == PART, "it was destroyed"
+
+
+def expect_it_on_one_server(cluster, survivor, part):
+    for machine in cluster.others(survivor):
+        machine.empty()
+    survivor.flags = ["--listen", survivor.address]
+    survivor.start()
+    expect_it_back(cluster, part)
+
+
+def test_after_a_switchover():
+    cluster, _, part = readable_only_on_a_standby()
+    assert "which can be read" in succeed(cluster.cli("lost"))
+    expect_it_back(cluster, part)
+
+
+@contextlib.contextmanager
+def stopped(machine):
+    machine.stop()
+    yield
+    machine.start()
+
+
+def expect_it_to_outlast(absence):
+    cluster, standby, part = readable_only_on_a_standby()
+    with absence(standby):
+        cluster.await_problem(standby.name)
+        assert cluster.cli("lost", "--give-up").returncode != 0
+        assert cluster.cli("lost", "--put-back").returncode != 0
+        refusal = cli("cluster", "dissolve", cluster.primary().folder)
+        assert refusal.returncode == UNAVAILABLE, refusal.stderr
+        assert "set aside cannot be read here" in refusal.stderr
+    cluster.await_whole()
+    expect_it_back(cluster, part)
+
+
+def test_while_that_standby_is_paused():
+    expect_it_to_outlast(lambda standby: standby.frozen())
+
+
+def test_while_that_standby_reboots():
+    expect_it_to_outlast(stopped)
+
+
+def test_dissolved_onto_another():
+    cluster, standby, part = readable_only_on_a_standby()
+    survivor = cluster.dissolve()
+    require(survivor is not standby, "another member to stay")
+    expect_it_on_one_server(cluster, survivor, part)
+
+
+def test_that_standby_is_sent_a_copy():
+    cluster, standby, part = readable_only_on_a_standby(others_disks="400m")
+    standby.stop()
+    db = cluster.connect()
+    [filler] = make_objects(db, file="filler")
+    for _ in range(300):  # More log than the others can keep for it.
+        write(db, filler, os.urandom(MIB))
+    standby.start()
+    cluster.await_whole()
+    require("taking a copy" in standby.log(), "the standby to take a copy")
+    expect_it_back(cluster, part)
+
+
+def test_that_standby_is_replaced_once_the_page_has_been_listed():
+    cluster, standby, part = readable_only_on_a_standby()
+    succeed(cluster.cli("lost"))
+    standby.stop()
+    standby.empty()
+    expect_it_back(cluster, part)
+
+
+def test_a_page_that_no_member_can_read_does_not_prevent_dissolving():
+    cluster, standby, _ = readable_only_on_a_standby()
+    images = standby.folder / "pages/images"
+    flip(images, images.read_bytes().index(PART))
+    survivor = cluster.dissolve()
+    survivor.flags = ["--listen", survivor.address]
+    survivor.start()
+    assert "still cannot be read" in succeed(cluster.cli("lost"))

@@ -90,13 +90,17 @@ def test_from_a_backup_and_the_archive():
     yard.expect_all_back()
 
 
-def test_not_once_they_are_given_up():
+def test_a_restore_of_a_later_backup_frees_the_room():
     server = Yard().server
-    assert server.cli("lost", "--give-up", "--erase").returncode != 0
-    assert "Set aside" in succeed(server.cli("lost"))
-    succeed(server.cli("lost", "--give-up"))
+    succeed(server.cli("backup", Path("after").resolve()))
+    server.stop()
+    succeed(cli("restore", "after", "restored"))
+    server.folder = Path("restored").resolve()
+    server.start()
     assert succeed(server.cli("lost")) == "No page is damaged"
+    commit = server.status()["commit"]
     assert succeed(server.cli("lost", "--put-back")) == "Nothing is set aside"
+    assert server.status()["commit"] > commit, "the chunks of the lost object were not erased"
 
 
 def test_only_by_an_administrator():
@@ -105,6 +109,6 @@ def test_only_by_an_administrator():
     server.account("ann", "read-write")
     editor = succeed(cli("url", server.folder, "--account", "ann", "--address", server.address))
     assert within(HANG_TIME, lambda: cli("status", "--url", editor).returncode == 0)
-    assert "only an administrator" in cli("lost", "--give-up", "--url", editor).stderr
     yard.errors.end()
+    assert "only an administrator" in cli("lost", "--put-back", "--url", editor).stderr
     yard.expect_all_back()

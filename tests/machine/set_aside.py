@@ -1,7 +1,5 @@
 """What `strake lost --erase` has set aside may be sound, and users' later changes outrank it."""
 
-from pathlib import Path
-
 from harness import HANG_TIME, Fault, Server, make_objects, places_of, read, require, succeed, write
 from operating import stop_with_pages_stored
 
@@ -11,8 +9,8 @@ INCOMPLETE = 23  # An exit code.
 class Yard:
     """A server that has set a page aside. Revision "A" has its `frame`, but not its `keel`."""
 
-    def __init__(self, fault="bad-sectors"):
-        self.errors = Fault(fault, "pages/images")
+    def __init__(self):
+        self.errors = Fault("bad-sectors", "pages/images")
         self.server = server = Server(launcher=self.errors.launcher)
         self.db = db = server.connect(timeout=HANG_TIME)
         frames = make_objects(db, 7, b"frame 7")
@@ -37,18 +35,11 @@ def test_a_backup_says_what_it_lacks():
     assert yard.server.cli("backup", "third").returncode == 0
 
 
-def test_what_reads_again_is_not_given_up():
+def test_nothing_destroys_it_while_it_cannot_be_read():
     yard = Yard()
+    assert yard.server.cli("lost", "--give-up").returncode != 0
+    assert yard.server.cli("lost", "--put-back").returncode != 0
     yard.errors.end()
-    assert yard.server.cli("lost", "--give-up").returncode != 0
-    succeed(yard.server.cli("lost", "--put-back"))
-    assert read(yard.db, yard.keel) == b"the keel"
-
-
-def test_nor_is_what_fails_only_a_few_more_reads():
-    yard = Yard("passing-errors")
-    Path("passing-errors.on.passing").touch()
-    assert yard.server.cli("lost", "--give-up").returncode != 0
     succeed(yard.server.cli("lost", "--put-back"))
     assert read(yard.db, yard.keel) == b"the keel"
 
@@ -58,7 +49,6 @@ def expect_a_revert_to_stand(yard):
     yard.errors.end()
     yard.server.cli("lost", "--put-back")
     assert [read(yard.db, one) for one in (yard.frame, yard.keel)] == [b"frame 7", None]
-    assert yard.server.cli("lost", "--give-up").returncode == 0
 
 
 def test_a_revert_stands():

@@ -54,8 +54,8 @@ def test_revert_whose_first_part_is_not_answered():
     assert done.returncode == INCOMPLETE, done.stderr
 
 
-def test_giving_up_what_is_set_aside():
+def test_putting_back_what_is_set_aside():
     server = Server()
     make_objects(server.connect(timeout=HANG_TIME), 4000, bytes(1000))
-    code, output = cut_off(server, MIB, "lost", "--give-up")  # It commits, and then reads all.
+    code, output = cut_off(server, MIB, "lost", "--put-back")  # It reads all, for unlisted chunks.
     assert code == INCOMPLETE, output

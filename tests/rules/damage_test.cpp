@@ -101,8 +101,11 @@ class W5 : public Stage {
     return lost::put_back(
         *connect(), [](auto, auto) {}, [&](const auto& found) { told.push_back(found.what); });
   }
-  void give_up() {
-    lost::give_up(*connect(), [](auto, auto) {});
+  // The order of `--put-back` when it is done, which earlier releases also logged on request.
+  void order_giving_up() {
+    const auto client = connect();
+    lost::run_update(*client, /*trial=*/false,
+                     [](client::Work& update) { update.erase(object_id(give_up_orders, 0)); });
   }
   std::vector<std::string> aside() { return lost::list_aside(*connect()); }
 
@@ -469,7 +472,7 @@ TEST_F(SetAside, GivingUpIsForGood) {
   erase_while_failing({page_of(p)});
   churn();
   const std::uint64_t before = status()["store"]["live_bytes"];
-  give_up();
+  order_giving_up();
   EXPECT_LT(status()["store"]["live_bytes"], before);
   for (int round = 0; round < 2; ++round, churn()) {
     restart_server();
@@ -665,7 +668,10 @@ TEST_F(LeftChunks, AF2GoWithTheirLostStubAndNoOthersDo) {
   damage(page_of(p));
   ASSERT_GT(chunks_of('D'), 0);
   EXPECT_EQ(losses(true).size(), 1U);
-  give_up();
+  EXPECT_FALSE(put_back());
+  EXPECT_GT(chunks_of('D'), 0);
+  order_giving_up();  // A restore of a later backup likewise has nothing set aside.
+  EXPECT_TRUE(put_back());
   EXPECT_EQ(chunks_of('D'), 0);
   b.db.update([&](Transaction& txn) { txn.write(r, upload); });
   EXPECT_TRUE(truth(q) == kept && truth(r) == sent);

@@ -50,10 +50,14 @@ void PageRepairer::ask(Time now) {
 
   const Names others = sources(now);
   if (parts_.alone() && parts_.others(now, &Report::trusted).empty()) {
+    // A member that is about to take a copy may have the last of a page that is set aside.
+    const auto is_hopeless = [&](const PageVersion& it) { return !it.aside || others.empty(); };
     std::vector<PageCopy> none;
-    none.reserve(wanted.versions.size());
-    for (const PageVersion& version : wanted.versions) none.push_back({version});
-    return take(std::move(none));
+    for (const PageVersion& version : wanted.versions) {
+      if (is_hopeless(version)) none.push_back({version});
+    }
+    if (std::erase_if(wanted.versions, is_hopeless) > 0) take(std::move(none));
+    if (wanted.versions.empty()) return;
   }
   wanted.history = store_.history();
   const std::vector<Epoch> epochs = pages_.epochs();
@@ -93,9 +97,12 @@ void PageRepairer::on_copies(const Name& from, const PageCopies& copies, Time no
       copy.result =
           std::max(copy.result, answers->try_emplace(name, Result::not_yet).first->second);
     }
-    const bool is_final =
-        copy.result == Result::whole || !parts_.others(now, &Report::trusted).empty();
+    const bool is_final = copy.result == Result::whole || copy.version.aside ||
+                          !parts_.others(now, &Report::trusted).empty();
     if (copy.result == Result::not_yet || !is_final) continue;
+    // A member that is out may yet have a page that is set aside.
+    if (copy.version.aside && answers->size() + 1 < parts_.membership.members.size())
+      copy.result = std::max(copy.result, Result::not_yet);
     asked_.erase(copy.version);
     settled.push_back(std::move(copy));
   }

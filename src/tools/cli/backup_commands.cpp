@@ -10,6 +10,7 @@
 #include "backup/restore.hpp"
 #include "backup/take.hpp"
 #include "backup/verify.hpp"
+#include "cli/dump_omissions.hpp"
 #include "cli/exit_codes.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/streams.hpp"
@@ -17,6 +18,7 @@
 #include "dump/load.hpp"
 #include "lost/aside.hpp"
 #include "lost/revisions.hpp"
+#include "net/url.hpp"
 
 namespace strake::cli {
 namespace {
@@ -134,7 +136,7 @@ void report_losses(client::Client& client, bool erase) {
     write_output(fmt::format("{}: {}\n", erase ? "Erased" : "Lost", printable(loss)));
   });
   if (any && erase && lost::list_aside(client) != aside)
-    write_output("It is set aside, for --put-back or --give-up\n");
+    write_output("It is set aside, for --put-back\n");
   const auto revisions =
       lost::find_damaged_revisions(client, ProgressBar("Reading revisions").listener());
   for (const auto& [name, pages] : revisions) {
@@ -220,20 +222,8 @@ void put_losses_back(const Target& target) {
   const auto client = open_client(target, "strake lost");
   if (!in_many_commits(
           [&] { return lost::put_back(*client, ProgressBar("Putting back").listener(), tell); })) {
-    throw Corrupt("some is still set aside. Try again later, or give it up with --give-up");
+    throw Corrupt("some is still set aside. It is kept in case it reads again, so try again later");
   }
-  write_output("Nothing is set aside\n");
-}
-
-void give_losses_up(const Target& target) {
-  const auto client = open_client(target, "strake lost");
-  for (unsigned reads = 0; reads < lost::reads_before_erasing; ++reads) {
-    if (!lost::can_put_back(*client)) continue;
-    throw Error(
-        "some of what is set aside can be read again, so nothing was given up. Run `strake lost "
-        "--put-back` first");
-  }
-  in_many_commits([&] { lost::give_up(*client, ProgressBar("Reading").listener()); });
   write_output("Nothing is set aside\n");
 }
 
@@ -244,8 +234,12 @@ void dump(const Target& target, const std::optional<std::string>& revision) {
     fmt::print(stderr, "strake: the dump lacks {}\n", printable(what));
   };
   const auto client = open_client(target, "strake dump");
+  const std::string omitted = omitted_by_dump(client, net::Url::parse(target.url).account);
   dump::write_dump(client, revision ? std::optional(Revision{*revision}) : std::nullopt,
                    write_output, lost, ProgressBar("Dumping").listener());
+  if (!omitted.empty()) {
+    fmt::print(stderr, "strake: the dump leaves out {}. A backup keeps them\n", omitted);
+  }
   if (!whole) throw Incomplete("the dump has all but what is named above");
   if (!revision) report_aside(look_aside(*client), "dump");
 }

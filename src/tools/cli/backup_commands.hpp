@@ -13,7 +13,6 @@ void restore(const std::string& source, const std::string& folder,
 void verify(const std::string& path);
 void list_losses(const Target& target, bool erase);
 void put_losses_back(const Target& target);
-void give_losses_up(const Target& target);
 void dump(const Target& target, const std::optional<std::string>& revision);
 void load(const std::string& path, const std::string& folder);
 

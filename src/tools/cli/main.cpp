@@ -52,7 +52,6 @@ struct Arguments {
 
   bool erase = false;
   bool put_back = false;
-  bool give_up = false;
   bool json = false;
   double interval_seconds = 1;
   std::optional<unsigned> count;
@@ -77,16 +76,17 @@ void add_timeout_option(CLI::App& command, Arguments& args) {
       ->check(CLI::Range(0.001, 86'400.0));
 }
 
-CLI::App& client_command(CLI::App& parent, const char* name, const char* help, Arguments& args) {
-  CLI::App& command = *parent.add_subcommand(name, help);
+void add_url_option(CLI::App& command, Arguments& args, const char* help) {
   // CLI11 also gives the variable to the commands that were not chosen.
   const auto set_url = [&](const std::string& url) {
     if (command.parsed()) args.target.url = url;
   };
-  command
-      .add_option_function<std::string>("--url", set_url,
-                                        "The server and account, from `strake url`")
-      ->envname("STRAKE_URL");
+  command.add_option_function<std::string>("--url", set_url, help)->envname("STRAKE_URL");
+}
+
+CLI::App& client_command(CLI::App& parent, const char* name, const char* help, Arguments& args) {
+  CLI::App& command = *parent.add_subcommand(name, help);
+  add_url_option(command, args, "The server and account, from `strake url`");
   add_timeout_option(command, args);
   return command;
 }
@@ -260,11 +260,14 @@ void add_member_commands(CLI::App& cluster, Arguments& args) {
 
   auto& forcing =
       folder_command(cluster, "force", "Go on from one stopped member, with a new history", args);
+  add_url_option(forcing, args, "The cluster's, if the folder no longer lists the members");
   const auto* anyway =
       forcing.add_flag("--anyway")
           ->description("Even if it is damaged, or another folder is known to be better")
           ->disable_flag_override();
-  forcing.callback([&args, anyway] { advise(force_cluster(args.folder, anyway->count() > 0)); });
+  forcing.callback([&args, anyway] {
+    advise(force_cluster(args.folder, anyway->count() > 0, args.target.url));
+  });
   folder_command(cluster, "dissolve", "Go back to one server, on the primary's folder", args)
       .callback([&] { advise(dissolve_cluster(args.folder)); });
 }
@@ -429,13 +432,9 @@ void add_backup_commands(CLI::App& app, Arguments& args) {
 
   auto& listing = client_command(app, "lost", "List what damaged pages have cost", args);
   auto* erase = listing.add_flag("--erase", args.erase, "Set it aside, so that backups work again");
-  auto* back = listing.add_flag("--put-back", args.put_back, "Bring back what reads again");
-  listing.add_flag("--give-up", args.give_up, "Destroy what is set aside")
-      ->excludes(erase, back->excludes(erase));
-  listing.callback([&] {
-    if (args.put_back) return put_losses_back(args.target);
-    args.give_up ? give_losses_up(args.target) : list_losses(args.target, args.erase);
-  });
+  listing.add_flag("--put-back", args.put_back, "Bring back what reads again")->excludes(erase);
+  listing.callback(
+      [&] { args.put_back ? put_losses_back(args.target) : list_losses(args.target, args.erase); });
 
   auto& dumping =
       client_command(app, "dump", "Write one state to standard output, as JSON Lines", args);

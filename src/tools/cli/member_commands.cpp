@@ -180,15 +180,19 @@ void require_no_data(const fs::path& path) {
 }
 
 // Gives the word of each member that runs.
-std::vector<server::Overview> require_nobody_serves(const Folder& folder, const MemberFile& file) {
+std::vector<server::Overview> require_nobody_serves(const Contact& contact) {
   for (const Time deadline = LeaseClock::now() + time_to_take_over;;
        std::this_thread::sleep_for(50ms)) {
     std::vector<server::Overview> overviews;
     try {
-      overviews = Contact(folder, file, time_to_answer).census();
+      overviews = contact.census();
     } catch (const Error& error) {
-      if (std::string_view(error.what()).find("of the members' protocol") == std::string_view::npos)
-        return {};
+      if (std::string_view(error.what()).find("of the members' protocol") ==
+          std::string_view::npos) {
+        if (!contact.is_by_account() || dynamic_cast<const Denied*>(&error) == nullptr) return {};
+        throw Denied(
+            fmt::format("a member is running, and may be serving, but says: {}", error.what()));
+      }
       throw Misuse(
           fmt::format("{}, and may be serving. Stop all members, and start them with one release",
                       error.what()));
@@ -199,6 +203,27 @@ std::vector<server::Overview> require_nobody_serves(const Folder& folder, const 
     // Two that run may be in the middle of a takeover.
     if (overviews.size() == 1 || LeaseClock::now() > deadline) return overviews;
   }
+}
+
+// For a folder that has lost its MemberFile.
+Contact contact_with_former_members(const Folder& folder, const std::string& given_url) {
+  if (const auto spare = MemberFile::directions_in(folder.directory()))
+    return {folder, *spare, time_to_answer};
+  if (given_url.empty()) {
+    throw Misuse(
+        "this folder no longer lists its cluster's members, which may be serving. Give an "
+        "administrator's URL that names them all, in STRAKE_URL, so that they can be asked");
+  }
+  const auto url = net::Url::parse(given_url);
+  if (url.server_key != net::public_key_of(folder.keys().tls)) {
+    throw Misuse("that URL is not for this folder's database; give its cluster's");
+  }
+  if (url.other_addresses.empty()) {
+    throw Misuse(
+        "that URL names only one member. Add the others' addresses after commas, or repeat its "
+        "own if the cluster never had another");
+  }
+  return {url, time_to_answer};
 }
 
 void require_best_copy(const Folder& folder, const std::vector<server::Overview>& running) {
@@ -413,12 +438,11 @@ std::string join_cluster(const Contact& contact, const fs::path& folder,
                      self.name, folder.string());
 }
 
-std::string force_cluster(const fs::path& folder, bool anyway) {
+std::string force_cluster(const fs::path& folder, bool anyway, const std::string& url) {
   const Folder database(folder);
   if (anyway && has_lost_member_file(database)) {
     require_stopped(database);
-    if (const auto spare = MemberFile::directions_in(database.directory()))
-      require_nobody_serves(database, *spare);
+    require_nobody_serves(contact_with_former_members(database, url));
     database.adopt(/*new_history=*/true);
     MemberFile::remove(database.directory());
     return fmt::format(
@@ -429,7 +453,8 @@ std::string force_cluster(const fs::path& folder, bool anyway) {
   const MemberFile file = MemberFile::read(database.directory());
   const cluster::Address& self = file.self;
   require_stopped(database);
-  const std::vector<server::Overview> running = require_nobody_serves(database, file);
+  const std::vector<server::Overview> running =
+      require_nobody_serves({database, file, time_to_answer});
   anyway ? give_up_damaged_log(database) : require_best_copy(database, running);
   database.adopt(/*new_history=*/true);
   MemberFile::remove(database.directory());

@@ -10,8 +10,9 @@ std::string init_cluster(const std::filesystem::path& folder, const net::Address
 // Makes the folder a new member's, in the place of `replaced` unless that is empty.
 std::string join_cluster(const server::Contact& contact, const std::filesystem::path& folder,
                          const net::Address& address, const std::string& replaced);
-// Has a stopped member go on alone, with a new history.
-std::string force_cluster(const std::filesystem::path& folder, bool anyway);
+// Has a stopped member go on alone, with a new history. `url` leads to the other members if the
+// folder no longer does.
+std::string force_cluster(const std::filesystem::path& folder, bool anyway, const std::string& url);
 // Stops a cluster for good, and leaves its primary's folder a single server's.
 std::string dissolve_cluster(const std::filesystem::path& folder);
 

@@ -161,8 +161,6 @@ std::vector<std::set<PageId>> commits_for(const Sorted& sorted) {
   return commits;
 }
 
-void order_giving_up(client::Work& update) { update.erase(object_id(give_up_orders, 0)); }
-
 }  // namespace
 
 std::vector<std::string> list_aside(client::Client& client) {
@@ -192,7 +190,10 @@ bool can_put_back(client::Client& client) {
 bool put_back(client::Client& client, const Progress& progress,
               const std::function<void(const Finding&)>& found) {
   const Sorted sorted(client);
-  if (sorted.listed.empty()) return true;
+  if (sorted.listed.empty()) {  // A restore, or a run that was cut short, may have left chunks.
+    erase_orphans(client, progress);
+    return true;
+  }
   const auto commits = commits_for(sorted);
   bool settled = true;
   for (std::size_t done = 0; done < commits.size(); progress(++done, commits.size())) {
@@ -208,15 +209,10 @@ bool put_back(client::Client& client, const Progress& progress,
     const auto key = [](const AsidePage& aside) { return std::pair(aside.page, aside.commit); };
     const std::vector<AsidePage> now = update.aside().pages;  // None, if another run has finished.
     settled = now.empty() || std::ranges::equal(now, sorted.listed, {}, key, key);
-    if (settled) order_giving_up(update);
+    if (settled) update.erase(object_id(give_up_orders, 0));
   });
   if (settled) erase_orphans(client, progress);
   return settled;
-}
-
-void give_up(client::Client& client, const Progress& progress) {
-  run_update(client, /*trial=*/false, order_giving_up);
-  erase_orphans(client, progress);
 }
 
 }  // namespace strake::lost

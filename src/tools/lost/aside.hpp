@@ -22,10 +22,9 @@ struct Finding {
 // Whether put_back() would bring anything back now.
 [[nodiscard]] bool can_put_back(client::Client& client);
 // Puts back all that can be read again, in a commit for each page and one for all keys. If nothing
-// is left aside it then does as give_up(), and returns true. It can be run again at any time.
+// is left aside it then frees the images' places and the chunks that no object lists, and returns
+// true. It can be run again at any time.
 [[nodiscard]] bool put_back(client::Client& client, const Progress& progress,
                             const std::function<void(const Finding&)>& found);
-// For good. It frees the images' places, and the chunks that no object lists.
-void give_up(client::Client& client, const Progress& progress);
 
 }  // namespace strake::lost

@@ -24,6 +24,7 @@ class Contact {
   [[nodiscard]] cluster::Status status() const { return survey().front().status; }
   [[nodiscard]] Overview ask(const cluster::Address& member,
                              const Greeting::Request& request) const;
+  [[nodiscard]] bool is_by_account() const { return !account_.empty(); }
   [[nodiscard]] Duration timeout() const { return timeout_; }
 
  private:

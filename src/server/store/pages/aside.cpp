@@ -98,6 +98,21 @@ void Aside::add(AsideImage image) {
   any_ = true;
 }
 
+void Aside::mend(const PageVersion& version, Location whole) {
+  const MutexLock lock(mutex_);
+  KeptVersion unwanted{version.commit, whole.bits()};
+  if (whole.size() > 0) unwanted.places.push_back(whole.bits());
+  if (const auto found = pages_.find(version.page); found != pages_.end()) {
+    for (AsideImage& image : found->second) {
+      if (image.about.commit != version.commit) continue;
+      encoded_bytes_ +=
+          encoded_size(unwanted) - encoded_size(image.version);  // It may wrap around.
+      std::swap(image.version, unwanted);
+    }
+  }
+  for (const std::uint64_t place : unwanted.places) slabs_.release(Location(place));
+}
+
 AsideImages Aside::list(std::optional<PageId> page) const {
   const MutexLock lock(mutex_);
   AsideImages list{through_};

@@ -5,6 +5,7 @@
 #include "base/mutex.hpp"
 #include "model/aside.hpp"
 #include "model/redo.hpp"
+#include "store/pages/page_version.hpp"
 #include "store/pages/slabs.hpp"
 
 namespace strake::storage {
@@ -28,7 +29,8 @@ struct AsideImages {
 };
 
 // The pages that commits have set aside (see model/aside.hpp). The places of their images are not
-// reused until they are given up. No I/O. Thread-safe, but only one thread may note commits.
+// reused until they are given up, or mended. No I/O. Thread-safe, but only one thread may note
+// commits.
 class Aside {
  public:
   // Gives the page's newest version, and retains its places.
@@ -38,6 +40,8 @@ class Aside {
   // Call it before any of the commit is indexed. So a checkpoint that takes this list after its
   // rows has each version that replaying the log could no longer find.
   void note(CommitNumber commit, std::span<const Redo* const> parts);
+  // Puts a whole image of that version, whose place is in use, in the place of what was kept.
+  void mend(const PageVersion& version, Location whole);
   // Of one page, or of all.
   [[nodiscard]] AsideImages list(std::optional<PageId> page = {}) const;
   // During recovery: the list of a checkpoint. Their places are left for the caller to count.

@@ -47,6 +47,12 @@ void Damage::restore(const std::vector<DamagedImage>& images) {
   any_ = !pages_.empty();
 }
 
+void Damage::count_mend() {
+  const MutexLock lock(mutex_);
+  ++mends_;
+  changed_ = true;
+}
+
 void Damage::mend(PageId page, CommitNumber commit) {
   if (!any_) return;
   const MutexLock lock(mutex_);

@@ -33,6 +33,8 @@ class Damage {
   void restore(const std::vector<DamagedImage>& images);
   // Once the page's row names a whole image, of this commit.
   void mend(PageId page, CommitNumber commit);
+  // Once a page that is set aside has been mended, so that a checkpoint saves that too.
+  void count_mend();
   // For a place that only the page's versions before `until` need. It must still be in use.
   void keep_for_old_versions(PageId page, Location location, CommitNumber until);
   // Once the page has no version before `oldest`.

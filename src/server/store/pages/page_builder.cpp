@@ -300,6 +300,11 @@ AsidePages PageBuilder::read_aside(std::optional<PageId> id) {
   return found;
 }
 
+PageCopy::Result PageBuilder::rescue_aside(const PageVersion& wanted) {
+  const PageCopy::Result own = copy_aside(wanted).result;
+  return own == PageCopy::Result::whole || !rescue_ ? own : rescue_(wanted).result;
+}
+
 PageCopy PageBuilder::copy_aside(const PageVersion& wanted) try {
   for (const auto& [about, version] : index_.aside().list(wanted.page).images) {
     if (about.commit != wanted.commit) continue;

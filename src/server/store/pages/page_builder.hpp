@@ -43,6 +43,8 @@ class PageBuilder {
   // Likewise, those that they keep for revisions.
   bool check_kept_images(std::span<const PageId> ids);
   [[nodiscard]] AsidePages read_aside(std::optional<PageId> id);
+  // Asks the other members for one such version, unless it can be read here.
+  [[nodiscard]] PageCopy::Result rescue_aside(const PageVersion& wanted);
   // One such version, for another member.
   [[nodiscard]] PageCopy copy_aside(const PageVersion& wanted);
 

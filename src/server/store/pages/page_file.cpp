@@ -261,7 +261,7 @@ void PageFile::force() {
 }
 
 // Linux tells each open file of lost writes once, and force() must not miss that.
-void PageFile::force_size() {
+void PageFile::force_apart() {
   try {
     open_existing(disk_, name)->force();
   } catch (const DiskError&) {
@@ -285,7 +285,7 @@ Progress PageFile::grow(std::uint64_t size) {
   const auto reserve = [&](std::uint64_t end) { return end <= most && file_->reserve(end); };
   std::uint64_t after = needed + ahead;
   if (after + 4 * ahead > most || !reserve(after)) after = reserve(needed) ? needed : before;
-  if (after > before) force_size();
+  if (after > before) force_apart();
   slabs_.end_growing(after);
   return after > before ? Progress::some : Progress::no_room;
 }
@@ -326,7 +326,7 @@ std::size_t PageFile::append(Slabs::Room& room, std::span<const Image> images,
 
 void PageFile::shrink(std::uint64_t size) {
   file_->truncate(size);
-  force_size();
+  force_apart();
   slabs_.end_shrinking();
 }
 

@@ -78,6 +78,8 @@ class PageFile {
   [[nodiscard]] Progress grow(std::uint64_t size);
   // Completes what Slabs::begin_shrinking() began.
   void shrink(std::uint64_t size);
+  // As force(), but from any thread.
+  void force_apart();
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
 
  private:
@@ -86,7 +88,6 @@ class PageFile {
   // Throws DiskError if the disk fails to read each written block that is tried, and so presumably
   // all of them. False if there was none to try.
   bool require_working_disk();
-  void force_size();
   // Returns how many of the images fitted.
   std::size_t append(Slabs::Room& room, std::span<const Image> images, const Written& written);
 

@@ -63,21 +63,40 @@ PageCopy PageRescue::read(const PageVersion& version) const {
 }
 
 void PageRescue::take(const PageCopy& copy) {
-  if (copy.result == PageCopy::Result::whole && copy.page.whole() && !copy.version.aside) {
+  if (copy.result == PageCopy::Result::whole && copy.page.whole()) {
     PageIndex& index = parts_.contents.index;
     const std::array images{Image{copy.version.page, copy.version.commit, copy.page}};
-    index.remember(images.front());
-    // Unless it is written, the page stays listed as damaged, and is asked for again.
+    if (!copy.version.aside) index.remember(images.front());
+    // Unless it is written, the page stays damaged here, and is asked for again.
     try {
+      std::optional<Location> aside;
       std::ignore = parts_.contents.file.write(
           Stream::cleaned, images, Slabs::least_reserve,
           [&](const Image& image, Location location) {
-            std::ignore = index.place(image, location, true, index.damage().mends(), {});
+            if (copy.version.aside) {
+              aside = location;
+            } else {
+              std::ignore = index.place(image, location, true, index.damage().mends(), {});
+            }
           });
+      if (aside) mend_aside(copy.version, *aside);
     } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): nothing names that place.
     }
   }
   awaited_.give(copy.version, copy);
+}
+
+// A checkpoint lists what is set aside after it has forced the page file, so the image is forced
+// here.
+void PageRescue::mend_aside(const PageVersion& version, Location whole) {
+  Contents& contents = parts_.contents;
+  try {
+    contents.file.force_apart();
+  } catch (const DiskError&) {
+    return contents.file.slabs().release(whole);
+  }
+  contents.index.aside().mend(version, whole);
+  contents.index.damage().count_mend();
 }
 
 }  // namespace strake::storage

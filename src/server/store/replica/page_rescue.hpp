@@ -31,6 +31,8 @@ class PageRescue {
   void take(const PageCopy& copy);
 
  private:
+  void mend_aside(const PageVersion& version, Location whole);
+
   const ReplicaParts& parts_;
   Awaited<PageVersion, PageCopy> awaited_{parts_.disk};
   // The member's.

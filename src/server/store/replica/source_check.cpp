@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 // The member asks the others for its damaged pages twice a second.
 constexpr Duration patience_for_a_mend = 3s;
+constexpr Duration longest_answer = 2s;  // As Awaited waits.
 
 }  // namespace
 
@@ -24,11 +25,21 @@ bool SourceCheck::step() {
     receipts_.pop_back();
     return false;
   }
+  if (!aside_.empty()) {
+    const PageVersion version = aside_.back();
+    aside_.pop_back();
+    check_aside(version);
+    return false;
+  }
   return await_mending() && check_some_log();
 }
 
 std::string SourceCheck::unmended() const {
   if (!pages_are_sound()) return "a page is damaged";
+  if (!aside_settled_) {
+    return "a page that is set aside cannot be read here, and another member may have it. Bring "
+           "back or replace any that is out";
+  }
   return receipts_sound_ ? "" : "a file of receipts is damaged";
 }
 
@@ -36,6 +47,23 @@ void SourceCheck::begin() {
   extents_ = parts_.contents.index.written_extents();
   std::ranges::reverse(extents_);
   receipts_ = parts_.contents.ledger.receipts().files();
+  for (const AsideImage& image : parts_.contents.index.aside().list().images) {
+    if (image.about.taken.empty()) continue;
+    aside_.push_back({image.about.page, image.about.commit, /*aside=*/true});
+  }
+}
+
+void SourceCheck::check_aside(const PageVersion& version) {
+  PageBuilder& builder = parts_.contents.builder;
+  const Time began = parts_.disk.steady_now();
+  const PageCopy::Result result = builder.rescue_aside(version);
+  if (result == PageCopy::Result::damaged) return;
+  // The copy that came may not have been stored.
+  if (builder.copy_aside(version).result == PageCopy::Result::whole) return;
+  aside_settled_ = false;
+  // Nobody answers, and a cluster may be waiting for this copy.
+  if (result == PageCopy::Result::not_yet && parts_.disk.steady_now() >= began + longest_answer)
+    aside_.clear();
 }
 
 void SourceCheck::check_extent(ExtentIndex extent) {

@@ -9,6 +9,7 @@ namespace strake::storage {
 // 1. Damage to the journal or the log fails the check, since the copy would not open.
 //    A damaged journal is then written anew.
 // 2. Damaged pages and receipts are mended from the other members first, the receiver included.
+//    So are the pages that are set aside, of which another member may have the last sound copy.
 // 3. Whoever asked for the check judges what is left.
 class SourceCheck {
  public:
@@ -24,6 +25,7 @@ class SourceCheck {
   void begin();
   void check_journal() const;
   void check_extent(ExtentIndex extent);
+  void check_aside(const PageVersion& version);
   // These two say whether they are done.
   [[nodiscard]] bool await_mending();
   [[nodiscard]] bool check_some_log();
@@ -34,6 +36,9 @@ class SourceCheck {
   std::vector<ExtentIndex> extents_;  // Still to be read, from the back.
   std::vector<ReceiptFile> receipts_;
   bool receipts_sound_ = true;
+  std::vector<PageVersion> aside_;
+  bool aside_settled_ =
+      true;  // Each can be read here, or every other member has said that it cannot.
   std::uint64_t mends_ = 0;
   std::optional<Time> mending_ends_;
   std::optional<std::uint64_t> log_end_;
