@@ -200,6 +200,40 @@ def test_a_names_first_address_is_preferred_to_a_nearer_stranger():
         assert within(HANG_TIME, is_left_alone)
 
 
+def test_a_private_bridge_that_every_name_lists_is_passed_over():
+    hosts = "".join(f"198.51.100.1 db{n}\n192.0.2.{n} db{n}\n" for n in "123")
+    prefer_first = "precedence ::ffff:198.51.100.1/128 100\nprecedence ::/0 10\n"
+    cluster = named_cluster(hosts=hosts, host_conf="multi on\n", gai_conf=prefer_first)
+    for machine in cluster.machines:
+        shell("ip link add virbr0 up type bridge; ip addr add 198.51.100.1/24 dev virbr0", machine)
+    cluster.form().put("part", "saved")
+    cluster.primary().kill()
+    assert cluster.get("part") == "saved"
+
+
+def test_members_may_call_from_second_addresses_with_etcd_3_7():
+    """This one stands in for it: it knows that setting only by its later name."""
+    setting = "PEER_SKIP_CLIENT_SAN_VERIFICATION"
+    Path("later").mkdir()
+    Path("later/etcd").write_text(
+        f"""#!/bin/sh
+        [ "$1" = --version ] && echo 'etcd Version: 3.7.5' && exit
+        export ETCD_EXPERIMENTAL_{setting}=${{ETCD_{setting}:-false}}
+        unset ETCD_{setting}
+        exec {shutil.which("etcd")} "$@"
+        """
+    )
+    Path("later/etcd").chmod(0o755)
+    cluster = Cluster(wired=True)
+    for number, machine in enumerate(cluster.machines, 11):
+        shell(f"ip addr add 192.0.2.{number}/24 dev eth0", machine)
+        machine.address = f"192.0.2.{number}:{PORT}"
+        machine.launcher += ["env", f"PATH={Path('later').resolve()}"]
+    cluster.form().put("part", "saved")
+    cluster.primary().kill()
+    assert cluster.get("part") == "saved"
+
+
 def test_names_may_have_only_ipv6_addresses():
     cluster = named_cluster(hosts="".join(f"2001:db8::{number} db{number}\n" for number in "123"))
     harness.prepare_machine("ip", "addr", "add", "2001:db8::100/64", "dev", "br0", "nodad")

@@ -1,5 +1,6 @@
 #include "net/names.hpp"
 
+#include <algorithm>
 #include <map>
 
 #include <boost/asio/io_context.hpp>
@@ -12,6 +13,15 @@ namespace strake::net {
 namespace {
 
 constexpr Duration rest_between_lookups = std::chrono::milliseconds(500);
+
+// Only this machine's addresses can be bound.
+bool is_own(boost::asio::io_context& context, const boost::asio::ip::tcp::endpoint& endpoint) {
+  boost::asio::ip::tcp::socket socket(context);
+  boost::system::error_code error;
+  std::ignore = socket.open(endpoint.protocol(), error);
+  if (!error) std::ignore = socket.bind(endpoint, error);
+  return !error;
+}
 
 class KnownNames : public std::enable_shared_from_this<KnownNames> {
  public:
@@ -49,6 +59,7 @@ class KnownNames : public std::enable_shared_from_this<KnownNames> {
       boost::asio::io_context context;
       const auto results = boost::asio::ip::tcp::resolver(context).resolve(host, "0");
       found.assign(results.begin(), results.end());
+      std::ranges::stable_partition(found, [&](const auto& it) { return !is_own(context, it); });
     } catch (const boost::system::system_error& failure) {
       error = failure.code();
     }

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <utility>
 
 #include <fmt/format.h>
@@ -57,6 +58,20 @@ fs::path make_home(const fs::path& parent) {
 }
 
 std::string url_of(const net::Address& address) { return "https://" + address.to_string(); }
+
+// etcd ignores a variable that it does not know, and 3.6 takes either name but not both.
+std::string setting_for_any_source(const fs::path& scratch) {
+  constexpr std::pair renamed_in{3, 7};
+  std::ignore = Child({{"etcd", "--version"}, scratch, std::vector<std::string>()}).succeeds();
+  std::ifstream said(scratch);
+  std::pair version{0, 0};
+  char dot = 0;
+  said.ignore(std::numeric_limits<std::streamsize>::max(), ':');  // "etcd Version: 3.4.23"
+  said >> version.first >> dot >> version.second;
+  fs::remove(scratch);
+  return fmt::format("ETCD_{}PEER_SKIP_CLIENT_SAN_VERIFICATION=true",
+                     version >= renamed_in ? "" : "EXPERIMENTAL_");
+}
 
 }  // namespace
 
@@ -151,11 +166,9 @@ Program Home::prepare(const Start& start) {
                                    fmt::format("--{}key-file={}", side, key)});
   }
   // It inherits nothing, such as a proxy or another etcd's settings. The authority's signature is
-  // proof enough, from whichever address a peer calls. That is set here because 3.7 renames it, and
-  // etcd refuses a flag that it does not know, but not a variable.
+  // proof enough, from whichever address a peer calls.
   return {std::move(command), log(),
-          std::vector<std::string>{"ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true",
-                                   "GOMAXPROCS=2"}};
+          std::vector<std::string>{setting_for_any_source(path_ / "version"), "GOMAXPROCS=2"}};
 }
 
 }  // namespace strake::etcd
