@@ -8,8 +8,6 @@
 namespace strake::server {
 namespace {
 
-using Refusal = std::optional<protocol::Failure>;
-
 template <class... Requests>
 bool asks_for(const Greeting& greeting) {
   return (std::holds_alternative<Requests>(greeting.request) || ...);
@@ -17,7 +15,8 @@ bool asks_for(const Greeting& greeting) {
 
 protocol::Failure denied(std::string why) { return {protocol::Cause::denied, std::move(why)}; }
 
-Refusal judge_invitation(const Rights& rights, const Greeting& greeting, std::uint32_t issued) {
+std::optional<protocol::Failure> judge_invitation(const Rights& rights, const Greeting& greeting,
+                                                  std::uint32_t issued) {
   if (!net::same_secret(greeting.secret, invitation_proof(rights.cluster_secret, issued))) {
     return denied(fmt::format(
         "that invitation is not for the cluster of {}; run `strake cluster invite DIR` on a member",
@@ -33,7 +32,7 @@ Refusal judge_invitation(const Rights& rights, const Greeting& greeting, std::ui
   return denied("an invitation only makes a member");
 }
 
-Refusal judge_account(const Rights& rights, const Greeting& greeting) {
+std::optional<protocol::Failure> judge_account(const Rights& rights, const Greeting& greeting) {
   if (!asks_for<AskOverview, SwitchOver>(greeting)) {
     return denied("no account may do that; it needs a member's folder");
   }
@@ -53,7 +52,7 @@ Refusal judge_account(const Rights& rights, const Greeting& greeting) {
 
 }  // namespace
 
-Refusal Rights::refusal_of(const Greeting& greeting) const {
+std::optional<protocol::Failure> Rights::refusal_of(const Greeting& greeting) const {
   if (greeting.invited) return judge_invitation(*this, greeting, *greeting.invited);
   if (!greeting.account.empty()) return judge_account(*this, greeting);
   if (net::same_secret(greeting.secret, cluster_secret)) return std::nullopt;
