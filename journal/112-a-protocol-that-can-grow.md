@@ -26,11 +26,20 @@ Other integers keep their widths, since the server's limits on memory go by a me
 
 ## What it costs
 
-Typical messages, with objects of 100 bytes. Times are the best of 200 runs of 1,000, at `-O3`, on a machine that was busy with builds.
+Typical messages, with objects of 100 bytes. Times are the best of 1,000 runs of 1,000, in five turns for each protocol, at `-O3`, on a machine that was busy with builds.
 
-TABLE
+| Message | Bytes, 5 | Bytes, 6 | Encode, ns, 5 | 6 | Decode, ns, 5 | 6 |
+|---|---|---|---|---|---|---|
+| `Fetch` of a page, with `Begin` | 161 | 121 | 48 | 61 | 220 | 241 |
+| `Fetch` of 32 pages | 700 | 606 | 207 | 240 | 1463 | 1578 |
+| One `PageReply` | 255 | 219 | 58 | 76 | 249 | 290 |
+| 32 of them | 4378 | 4373 | 508 | 580 | 3240 | 3360 |
+| `Commit`, with its disclosure | 275 | 239 | 45 | 56 | 304 | 344 |
+| `Committed` | 144 | 117 | 38 | 54 | 114 | 150 |
+| One `Change` | 92 | 66 | 38 | 51 | 143 | 184 |
+| 100 of them | 983 | 1056 | 922 | 1030 | 5069 | 5345 |
 
-A notice of a change is the one thing that grew, from 9 bytes to 10 without its redo.
+A small message takes 35 to 60 ns more, to encode and decode together. A notice of a change is the one thing that grew, from 9 bytes to 10 without its redo.
 
 ## What is refused, and how far that goes
 
