@@ -142,3 +142,5 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 101 [Independent tests of the third set of fixes](101-testing-the-third-fixes.md)
 - 108 [Who has an archive](108-who-has-an-archive.md)
 - 109 [Checks read the disk](109-checks-read-the-disk.md)
+- 112 [A protocol that can grow](112-a-protocol-that-can-grow.md)
+- 113 [Transaction ids that can be checked](113-ids-that-can-be-checked.md)
