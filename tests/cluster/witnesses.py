@@ -159,7 +159,7 @@ def client_of_a_restore(cluster, account_url=None):
     own = succeed(cli("url", "stray", "--address", stray.address))
     addresses = ",".join([stray.address, *(machine.address for machine in cluster.machines)])
     url = f"{(account_url or own).split('@')[0]}@{addresses}/{own.rpartition('/')[2]}"
-    db = strake.connect(url, timeout=10)
+    db = strake.connect(f"{url}?cluster={lineage('stray')[0]:016x}", timeout=10)
     stray.kill()
     return db
 

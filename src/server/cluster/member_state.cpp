@@ -339,6 +339,7 @@ void Member::State::rule(Time now) {
       halt(fmt::format("{} has commits that {} lacks", member.name, parts.name()), now);
     }
   }
+  halt_for_a_witness(now);
   if (log().opened() && !parts.alone()) parts.membership.stage = Stage::formed;
   gate.advance(log().opened() && log().halted().empty(), leadership->lease_end(), now);
   // With two in sync, a successor would have to wait until this store had opened on that disk.
@@ -358,6 +359,16 @@ void Member::State::rule(Time now) {
     election.on_handover(handover, now);
     resign("it has handed over", now);
   }
+}
+
+// A client may have called after the founding, and others would be served beside it. Without a
+// lease this member may have been deposed, and then the commit is a successor's.
+void Member::State::halt_for_a_witness(Time now) {
+  if (!witnesses.unmet() || gate.role() != Role::opening) return;
+  if (!log().opened() || now >= leadership->lease_end()) return;
+  judge_witnesses(now);  // Only now are all of the log's epochs sure to be in its outline.
+  const std::optional<Evidence>& unmet = witnesses.unmet();
+  if (unmet && unmet->position.commit != 0) halt(describe(*unmet), now);
 }
 
 std::optional<Name> Member::State::best_successor(Time now) const {

@@ -99,6 +99,7 @@ struct Member::State {
   void tend_store(Time now);
   void campaign(Time now);
   void rule(Time now);
+  void halt_for_a_witness(Time now);
   void resign(const std::string& reason, Time now);
 
   const Jobs::Owner owner_ = Jobs::new_owner();

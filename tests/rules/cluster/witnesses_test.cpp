@@ -105,6 +105,24 @@ TEST_F(OldDisks, OfAllThreeFoundNothingOnceAClientHasCalled) {
   EXPECT_THAT(c.status().waiting_for, HasSubstr("a client has seen commit"));
 }
 
+TEST_F(OldDisks, OfAllThreeServeNobodyIfAClientCallsAfterTheFounding) {
+  std::array old{a.image(), b.image(), c.image()};
+  client().write({p}, "1");
+  kill_all();
+  reach_only(nullptr);
+  for (std::size_t i = 0; i < old.size(); ++i) {
+    cluster.nodes[i].notes.clear();
+    restart_on(cluster.nodes[i], std::move(old.at(i)));
+  }
+  const auto opens = [](const Node& node) { return node.role() == cluster::Role::opening; };
+  ASSERT_TRUE(soon([&] { return std::ranges::any_of(members(), opens); }));
+  reach_all();
+  EXPECT_TRUE(stays_down());
+  for (const Node& node : members()) EXPECT_EQ(notes(node, "serving as the primary"), 0);
+  EXPECT_THAT(c.status().waiting_for, HasSubstr("Commits have been lost: a client has seen"));
+  cluster.referee.breaches.clear();
+}
+
 TEST_F(OldDisks, AWaitingClientHoldsUpNoVouchForALogThatHasItsCommit) {
   Actor& witness = client();
   drop(c);

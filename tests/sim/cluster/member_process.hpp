@@ -45,6 +45,8 @@ class MemberProcess final : public cluster::Host,
   void on_no_store(const std::exception_ptr& error);
   void on_leases_returned(Time last_lost);
   void on_replaced(const std::string& reason);
+  // One that the service cannot judge yet.
+  void hear(const protocol::Hello& hello);
 
  private:
   std::uint64_t random() override;
@@ -66,7 +68,6 @@ class MemberProcess final : public cluster::Host,
   void stop_serving(const std::optional<cluster::Address>& successor) override;
   void give_way_to(const Evidence& quorum) override;
 
-  void hear(const protocol::Hello& hello);
   void thread(Action body);
   void run();
 

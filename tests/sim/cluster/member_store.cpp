@@ -60,6 +60,8 @@ void MemberStore::accept_client(Connection& connection) {
   connection.receivers[to_server] = [this, alive = shared_from_this(), &client](
                                         Connection& /*from*/, const Packet& packet) {
     if (ended()) return;
+    if (!served_ && packet.kind == Packet::Kind::frame)
+      owner_.hear(decode<protocol::Hello>(packet.frame.bytes()));
     client.inbox.push_back(packet);
     admit(client);
   };
