@@ -107,6 +107,7 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 77 [Full links and copies](77-full-links-and-copies.md)
 - 78 [The cluster on five machines](78-the-cluster-on-five-machines.md)
 - 79 [Failovers at peak](79-failovers-at-peak.md)
+- 110 [Clients and members as witnesses](110-clients-and-members-as-witnesses.md)
 - 114 [Invitations, and no keys for an account](114-invitations.md)
 - 115 [No command destroys a last copy](115-no-command-destroys-a-last-copy.md)
 

@@ -1,4 +1,5 @@
-// Members judge what clients and other generations show them: docs/internals/copies.md.
+// Members judge what clients and other generations show them: docs/internals/copies.md, and the
+// rules F20 and F21 in replication.md.
 #include "rules/cluster/stage.hpp"
 
 namespace strake::sim {
@@ -43,7 +44,10 @@ class LostCommit : public WitnessStage {
   Actor& witness = client();
 };
 
-TEST_F(LostCommit, AVouchThatComesBeforeTheClientIsRefusedAndTheThirdBringsTheCommit) {
+using F20 = LostCommit;
+using F21 = LostCommit;
+
+TEST_F(F20, AVouchThatComesBeforeTheClientIsRefusedAndTheThirdBringsTheCommit) {
   b.start();
   c.start();
   pass(100ms);
@@ -52,7 +56,7 @@ TEST_F(LostCommit, AVouchThatComesBeforeTheClientIsRefusedAndTheThirdBringsTheCo
   EXPECT_EQ(witness.read(p), "1");
 }
 
-TEST_F(LostCommit, OneCallToEitherMemberIsEnough) {
+TEST_F(F20, OneCallToEitherMemberIsEnough) {
   for (Node* called : {&b, &c}) {
     kill_all();
     reach_only(called);
@@ -68,7 +72,7 @@ TEST_F(LostCommit, OneCallToEitherMemberIsEnough) {
   reach_all();
 }
 
-TEST_F(LostCommit, NobodyCutsItForAPrimaryThatHasHalted) {
+TEST_F(F21, NobodyCutsItForAPrimaryThatHasHalted) {
   reach_only(nullptr);
   b.start();
   c.start();
