@@ -60,12 +60,13 @@ def test_a_quorum_that_returns_stops_a_forced_member():
     cluster.await_problem(generation(forced))
     assert succeed(cluster.cli("get", "part")) == "old"
 
-    for machine in cluster.others(forced):
-        machine.kill()
+    spare = f"{forced.host}:27200"
     succeed(cli("adopt", forced.folder, "--current"))
+    forced.flags = ["--listen", spare]
     forced.start()
     succeed(cli("cluster", "vouch", forced.folder))
-    assert succeed(cli("get", "part", "--url", succeed(cli("url", forced.folder)))) == "forced"
+    url = succeed(cli("url", forced.folder, "--address", spare))
+    assert succeed(cli("get", "part", "--url", url)) == "forced"
 
 
 def test_of_two_quorums_the_one_that_is_listed_stops():
