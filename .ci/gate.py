@@ -25,6 +25,9 @@ def all_stages():
     """Those that compute start in this order. Those with a company keep real time."""
     release = Build("release")
     pythons = Script("Pythons' build", "scripts/test-pythons build")
+    windows = Script(
+        "Windows build", "scripts/test-windows build", after=[release], environment=BIN
+    )
 
     def timed(name, command, company, cpus=1, after=()):
         return Script(name, command, company, cpus, after=[release, *after], environment=BIN)
@@ -33,10 +36,12 @@ def all_stages():
         release,
         Build("address", sanitize="address,undefined"),
         pythons,
+        windows,
         Build("thread", sanitize="thread"),
         Script("lint", "scripts/lint"),
         timed("demo", "scripts/demo", Company.RELEASE, cpus=4),
         timed("demo of a cluster", "scripts/demo --cluster", Company.CLUSTER, cpus=8),
+        timed("Windows and .NET", "scripts/test-windows test", Company.CLUSTER, 4, [windows]),
         timed("oldest Python", "scripts/test-pythons oldest", Company.SANITIZED, after=[pythons]),
         timed("newest Python", "scripts/test-pythons newest", Company.SANITIZED, after=[pythons]),
     ]

@@ -453,7 +453,7 @@ strake_code strake_begin_watch(strake_db* db, const strake_watch_options* option
  * such call, or the watch's end. */
 strake_code strake_watch_next(strake_watch* watch, uint64_t wait_ms, const strake_news** news);
 /* For poll(): it is readable while strake_watch_next() has something to do. Do not read or close
- * it. */
+ * it. On Windows it is the handle of an event, which is set meanwhile. */
 strake_code strake_watch_descriptor(strake_watch* watch, int32_t* descriptor);
 
 #ifdef __cplusplus

@@ -6,7 +6,6 @@ import os
 import re
 import struct
 import subprocess
-import tempfile
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -162,25 +161,6 @@ class Examples(ServerTest):
         self.assertEqual(stock("bolt", "2"), (0, "bolt 2"))
         self.assertEqual(stock("nut", "-6"), (1, "there are too few"))
         self.assertEqual(stock(), (0, "bolt 2\nnut 5"))
-
-    @unittest.skipIf("LD_PRELOAD" in os.environ, "Mono does not run under a sanitizer")
-    def test_weights_in_c_sharp(self):
-        with self.db.begin() as tx:
-            block = tx.create_file("block")
-            for name in "keel", "d\u00e4ck":
-                tx.bind(name, tx.create(block, b"1000"))
-        with tempfile.TemporaryDirectory() as folder:
-            program = Path(folder, "Weights.exe")
-            run("mcs", "-warnaserror", f"-out:{program}", SOURCE / "examples/Weights.cs")
-            move = functools.partial(self.attempt, "mono", program, "keel")
-            with ThreadPoolExecutor(4) as pool:
-                moves = list(pool.map(lambda _: move("d\u00e4ck", "10"), range(8)))
-            self.assertIn((0, "keel 920, d\u00e4ck 1080"), moves)
-            self.assertEqual(move("d\u00e4ck", "921"), (1, "keel is too light"))
-            self.assertEqual(move("mast", "1"), (1, "no part is named mast"))
-            with self.db.claim(self.db.view(lambda view: view.lookup("keel")), "Ana"):
-                self.assertIn("Ana", move("d\u00e4ck", "1")[1])
-        self.assertEqual(self.db.view(lambda view: view.read(view.lookup("keel"))), b"920")
 
 
 class Exports(unittest.TestCase):

@@ -1,0 +1,104 @@
+using System.Runtime.InteropServices;
+using System.Security;
+
+namespace Strake.Interop;
+
+// The functions of <strake/strake.h>. tests/python/test_dotnet_binding.py compares them with the header.
+// Every type is blittable, so the runtime calls them with no marshalling.
+[SuppressUnmanagedCodeSecurity]
+internal static unsafe partial class Native
+{
+    private const string Library = "strake";
+
+    [DllImport(Library)] public static extern byte* strake_version();
+    [DllImport(Library)] public static extern void strake_free(byte* text);
+    [DllImport(Library)] public static extern strake_error* strake_last_error();
+    [DllImport(Library)] public static extern ErrorCode strake_close(nint handle);
+    [DllImport(Library)] public static extern ErrorCode strake_new_cancellation(nint* cancellation);
+    [DllImport(Library)] public static extern void strake_obey(nint cancellation);
+    [DllImport(Library)] public static extern ErrorCode strake_connect(byte* url, strake_options* options, nint* db);
+    [DllImport(Library)] public static extern ErrorCode strake_get_counters(nint db, strake_counters* counters);
+    [DllImport(Library)] public static extern ErrorCode strake_status_json(nint db, byte** json);
+    [DllImport(Library)] public static extern ErrorCode strake_view(nint db, strake_view_options* options, nint body, nint context);
+    [DllImport(Library)] public static extern ErrorCode strake_update(nint db, strake_update_options* options, nint body, nint context, ulong* commit);
+    [DllImport(Library)] public static extern ErrorCode strake_begin_view(nint db, strake_view_options* options, nint* txn);
+    [DllImport(Library)] public static extern ErrorCode strake_begin(nint db, nint* txn);
+    [DllImport(Library)] public static extern ErrorCode strake_commit(nint txn, ulong* commit);
+    [DllImport(Library)] public static extern ErrorCode strake_abort(nint txn);
+    [DllImport(Library)] public static extern ErrorCode strake_get_txn_id(nint txn, strake_txn_id* id);
+    [DllImport(Library)] public static extern ErrorCode strake_new_txn_id(nint db, strake_txn_id* id);
+    [DllImport(Library)] public static extern ErrorCode strake_outcome(nint db, byte* txn_id, int* committed, ulong* commit);
+    [DllImport(Library)] public static extern ErrorCode strake_last_waits(strake_waits* waits);
+    [DllImport(Library)] public static extern ErrorCode strake_read(nint txn, ObjectId id, strake_bytes* bytes);
+    [DllImport(Library)] public static extern ErrorCode strake_find(nint txn, ObjectId id, strake_bytes* bytes);
+    [DllImport(Library)] public static extern ErrorCode strake_read_for_update(nint txn, ObjectId id, strake_bytes* bytes);
+    [DllImport(Library)] public static extern ErrorCode strake_contains(nint txn, ObjectId id, int* exists);
+    [DllImport(Library)] public static extern ErrorCode strake_size(nint txn, ObjectId id, ulong* size);
+    [DllImport(Library)] public static extern ErrorCode strake_read_range(nint txn, ObjectId id, ulong offset, void* into, nuint room, nuint* copied);
+    [DllImport(Library)] public static extern ErrorCode strake_prefetch(nint txn, ObjectId* ids, nuint count);
+    [DllImport(Library)] public static extern ErrorCode strake_prefetch_following(nint txn, ObjectId* ids, nuint count, strake_follow* follow);
+    [DllImport(Library)] public static extern ErrorCode strake_release(nint txn);
+    [DllImport(Library)] public static extern ErrorCode strake_share(nint txn, byte** token);
+    [DllImport(Library)] public static extern ErrorCode strake_create(nint txn, FileId file, strake_bytes bytes, ObjectId* id);
+    [DllImport(Library)] public static extern ErrorCode strake_create_near(nint txn, ObjectId neighbour, strake_bytes bytes, ObjectId* id);
+    [DllImport(Library)] public static extern ErrorCode strake_reserve(nint txn, FileId file, nuint size, ObjectId* id);
+    [DllImport(Library)] public static extern ErrorCode strake_create_at(nint txn, ObjectId id, strake_bytes bytes);
+    [DllImport(Library)] public static extern ErrorCode strake_write(nint txn, ObjectId id, strake_bytes bytes);
+    [DllImport(Library)] public static extern ErrorCode strake_patch(nint txn, ObjectId id, ulong offset, strake_bytes bytes);
+    [DllImport(Library)] public static extern ErrorCode strake_add(nint txn, ObjectId id, ulong offset, long amount);
+    [DllImport(Library)] public static extern ErrorCode strake_erase(nint txn, ObjectId id);
+    [DllImport(Library)] public static extern ErrorCode strake_savepoint(nint txn, ulong* savepoint);
+    [DllImport(Library)] public static extern ErrorCode strake_roll_back(nint txn, ulong savepoint);
+    [DllImport(Library)] public static extern ErrorCode strake_begin_upload(nint db, nint* upload);
+    [DllImport(Library)] public static extern ErrorCode strake_upload_append(nint upload, strake_bytes bytes);
+    [DllImport(Library)] public static extern ErrorCode strake_upload_size(nint upload, ulong* size);
+    [DllImport(Library)] public static extern ErrorCode strake_create_uploaded(nint txn, FileId file, nint upload, ObjectId* id);
+    [DllImport(Library)] public static extern ErrorCode strake_write_uploaded(nint txn, ObjectId id, nint upload);
+    [DllImport(Library)] public static extern ErrorCode strake_file(nint txn, strake_bytes name, FileId* file);
+    [DllImport(Library)] public static extern ErrorCode strake_create_file(nint txn, strake_bytes name, FileId* file);
+    [DllImport(Library)] public static extern ErrorCode strake_drop_file(nint txn, strake_bytes name);
+    [DllImport(Library)] public static extern ErrorCode strake_index(nint txn, strake_bytes name, IndexId* index);
+    [DllImport(Library)] public static extern ErrorCode strake_create_index(nint txn, strake_bytes name, IndexId* index);
+    [DllImport(Library)] public static extern ErrorCode strake_drop_index(nint txn, strake_bytes name);
+    [DllImport(Library)] public static extern ErrorCode strake_lookup(nint txn, strake_bytes name, ObjectId* id);
+    [DllImport(Library)] public static extern ErrorCode strake_bind(nint txn, strake_bytes name, ObjectId id);
+    [DllImport(Library)] public static extern ErrorCode strake_rebind(nint txn, strake_bytes name, ObjectId id);
+    [DllImport(Library)] public static extern ErrorCode strake_unbind(nint txn, strake_bytes name);
+    [DllImport(Library)] public static extern ErrorCode strake_lookup_many(nint txn, strake_bytes* names, nuint count, ObjectId* ids);
+    [DllImport(Library)] public static extern ErrorCode strake_bind_many(nint txn, strake_bytes* names, nuint count, ObjectId* ids);
+    [DllImport(Library)] public static extern ErrorCode strake_index_lookup(nint txn, IndexId index, strake_bytes key, ObjectId* id);
+    [DllImport(Library)] public static extern ErrorCode strake_index_bind(nint txn, IndexId index, strake_bytes key, ObjectId id);
+    [DllImport(Library)] public static extern ErrorCode strake_index_rebind(nint txn, IndexId index, strake_bytes key, ObjectId id);
+    [DllImport(Library)] public static extern ErrorCode strake_index_unbind(nint txn, IndexId index, strake_bytes key);
+    [DllImport(Library)] public static extern ErrorCode strake_index_lookup_many(nint txn, IndexId index, strake_bytes* keys, nuint count, ObjectId* ids);
+    [DllImport(Library)] public static extern ErrorCode strake_index_bind_many(nint txn, IndexId index, strake_bytes* keys, nuint count, ObjectId* ids);
+    [DllImport(Library)] public static extern ErrorCode strake_scan_file(nint txn, FileId file, nint* scan);
+    [DllImport(Library)] public static extern ErrorCode strake_scan_file_after(nint txn, FileId file, ObjectId after, nint* scan);
+    [DllImport(Library)] public static extern ErrorCode strake_scan_index(nint txn, IndexId index, strake_range* range, nint* scan);
+    [DllImport(Library)] public static extern ErrorCode strake_scan_names(nint txn, strake_range* range, nint* scan);
+    [DllImport(Library)] public static extern ErrorCode strake_scan_files(nint txn, strake_range* range, nint* scan);
+    [DllImport(Library)] public static extern ErrorCode strake_scan_indexes(nint txn, strake_range* range, nint* scan);
+    [DllImport(Library)] public static extern ErrorCode strake_scan_next(nint scan, strake_entry** entry);
+    [DllImport(Library)] public static extern ErrorCode strake_claim_objects(nint db, ObjectId* ids, nuint count, byte* label, nint* claim);
+    [DllImport(Library)] public static extern ErrorCode strake_claim_held(nint claim, int* held);
+    [DllImport(Library)] public static extern ErrorCode strake_claim_release(nint claim);
+    [DllImport(Library)] public static extern ErrorCode strake_check_out(nint db, ObjectId* objects, nuint object_count, FileId* files, nuint file_count, byte* label, ulong* number);
+    [DllImport(Library)] public static extern ErrorCode strake_check_in(nint db, ulong number);
+    [DllImport(Library)] public static extern ErrorCode strake_require_check_out(nint txn, ulong number);
+    [DllImport(Library)] public static extern ErrorCode strake_break_check_out(nint db, ulong number);
+    [DllImport(Library)] public static extern ErrorCode strake_forget_check_out(nint db, ulong number);
+    [DllImport(Library)] public static extern ErrorCode strake_check_outs(nint db, nint* list);
+    [DllImport(Library)] public static extern ErrorCode strake_check_outs_next(nint list, strake_check_out_info** info);
+    [DllImport(Library)] public static extern ErrorCode strake_create_revision(nint db, strake_bytes name, uint* id);
+    [DllImport(Library)] public static extern ErrorCode strake_drop_revision(nint db, strake_revision* revision);
+    [DllImport(Library)] public static extern ErrorCode strake_revisions(nint db, nint* list);
+    [DllImport(Library)] public static extern ErrorCode strake_revisions_next(nint list, strake_revision_info** info);
+    [DllImport(Library)] public static extern ErrorCode strake_changes(nint view, strake_revision* from, FileId file, nint* scan);
+    [DllImport(Library)] public static extern ErrorCode strake_changed_keys(nint view, strake_revision* from, IndexId index, nint* scan);
+    [DllImport(Library)] public static extern ErrorCode strake_changed_names(nint view, strake_revision* from, nint* scan);
+    [DllImport(Library)] public static extern ErrorCode strake_scan_next_difference(nint scan, strake_difference** difference);
+    [DllImport(Library)] public static extern ErrorCode strake_revert(nint txn, strake_bytes file, strake_revision* to, ObjectId* part_after, strake_reverted* done);
+    [DllImport(Library)] public static extern ErrorCode strake_begin_watch(nint db, strake_watch_options* options, nint* watch);
+    [DllImport(Library)] public static extern ErrorCode strake_watch_next(nint watch, ulong wait_ms, strake_news** news);
+    [DllImport(Library)] public static extern ErrorCode strake_watch_descriptor(nint watch, int* descriptor);
+}

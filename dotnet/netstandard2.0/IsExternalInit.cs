@@ -1,0 +1,4 @@
+namespace System.Runtime.CompilerServices;
+
+// The compiler needs this for records.
+internal static class IsExternalInit;
