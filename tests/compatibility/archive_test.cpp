@@ -232,7 +232,7 @@ TEST_F(UnmountedOldArchive, AC9IsMissedIfNothingCanBeRecorded) {
 TEST_F(UnmountedOldArchive, AC1BegunAfreshTakesTheOldFilesBack) {
   serve("database");
   ASSERT_TRUE(missed());
-  fs::create_directory(archive / fs::directory_iterator(away)->path().filename());
+  fs::create_directory(archive / history_folder_name(archived_histories(Directory(away)).at(0)));
   ASSERT_THAT(run_at(url, {"backup", copy.path() / "afresh"}), succeeds());
   put("upgraded");
   const Contents before = contents();

@@ -208,7 +208,7 @@ TEST_F(Archive, AC2TheOldFilesCanBeCopiedOverANewFolder) {
   ASSERT_TRUE(caught_up());
   server.stop();
 
-  fs::remove(archive);
+  fs::remove_all(archive);
   fs::rename(new_disk, archive);
   for (const CommitNumber after : archived_files(Directory(old))) {
     fs::copy(old / archive_file_name(after), folder, fs::copy_options::overwrite_existing);
@@ -660,7 +660,7 @@ TEST_F(EmptiedArchive, W9IsLeftAloneUntilItsFilesAreBack) {
 
 TEST_F(EmptiedArchive, W9IsBegunAfreshByABackup) {
   server.start_waiting();
-  fs::create_directory(archive / fs::directory_iterator(away)->path().filename());
+  fs::create_directory(archive / history_folder_name(archived_histories(Directory(away)).at(0)));
   server.await_ready();
   EXPECT_TRUE(reports("take a new backup"));
   back_up_again();

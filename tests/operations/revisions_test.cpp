@@ -55,6 +55,7 @@ TEST_F(KeptRevisions, BackupsAndArchivesHaveThem) {
   replace_database({"restore", "--archive", archive, backup});
   Database restored = connect_anew();
   EXPECT_TRUE(states_of(restored) == at_end);
+  server.set_flags({});  // That backup knows nothing of the history that has the archive now.
   replace_database({"restore", backup});
   restored = connect_anew();
   EXPECT_TRUE(states_of(restored) == at_backup);

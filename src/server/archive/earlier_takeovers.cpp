@@ -224,11 +224,15 @@ std::vector<std::uint64_t> live_histories(const Directory& archive, const Pedigr
   return found;
 }
 
-std::vector<Lineage> lineages(const Directory& archive, const Pedigree& own) {
-  std::set<std::uint64_t> kin = kin_of(archive, all_records(archive, own.history), own);
+std::vector<Lineage> lineages(const Directory& archive, const Tenures& tenures,
+                              const Pedigree& own) {
+  const Replacements records = all_records(archive, own.history);
+  std::set<std::uint64_t> kin = kin_of(archive, records, own);
   kin.insert(own.history);
   std::vector<Lineage> found;
   for (const std::uint64_t history : kin) {
+    const bool has_replaced = std::ranges::count(records, history, &Replacement::successor) > 0;
+    if (tenures.has(history) && !has_replaced) continue;
     found.push_back(stand_in_for(history));
     try {
       // Clients know the history by that number.

@@ -19,7 +19,8 @@ namespace strake::earlier_takeovers {
 [[nodiscard]] std::vector<std::uint64_t> live_histories(const Directory& archive,
                                                         const Pedigree& own);
 // As lineages_in() and successors_of() in succession.hpp.
-[[nodiscard]] std::vector<Lineage> lineages(const Directory& archive, const Pedigree& own);
+[[nodiscard]] std::vector<Lineage> lineages(const Directory& archive, const Tenures& tenures,
+                                            const Pedigree& own);
 [[nodiscard]] std::vector<std::uint64_t> successors(const Directory& archive,
                                                     std::uint64_t history);
 // Whether the database went back from the `later` history: on an operator's word, to an ancestor,

@@ -148,8 +148,8 @@ PrivateFile attend(const Directory& folder) {
 
 std::vector<Lineage> lineages_in(const Directory& archive, const Pedigree& own) {
   const Tenures tenures(archive, own.history, own.origin);
-  std::vector<Lineage> found = earlier_takeovers::lineages(archive, own);
-  std::ranges::transform(tenures.all(), std::back_inserter(found), &Tenure::lineage);
+  std::vector<Lineage> found = earlier_takeovers::lineages(archive, tenures, own);
+  std::ranges::transform(tenures.holders(), std::back_inserter(found), &Tenure::lineage);
   return found;
 }
 
