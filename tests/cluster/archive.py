@@ -139,26 +139,16 @@ def test_the_archive_has_each_commit_by_the_time_that_it_is_confirmed():
         assert any(value in file.read_bytes() for file in files) or reported_since(before)
 
 
-def test_a_member_without_the_archive_is_reported():
-    cluster = archived_cluster()
-    forgetful = cluster.machines[-1]
-    forgetful.stop()
-    forgetful.flags = []
-    forgetful.start()
-    cluster.await_problem(f"{forgetful.name} has no archive")
-
-
-def test_members_that_all_lack_their_archive_are_reported():
+def test_members_that_name_no_archive_use_the_clusters():
     cluster = archived_cluster()
     for machine in cluster.machines:
         machine.stop()
     for machine in cluster.machines:
         machine.flags = []
         machine.start()
-    cluster.await_problem("running without its archive")
-    for machine in cluster.roles()[:2]:
-        (machine.folder / "archive-link").unlink()
-    cluster.await_status(lambda status: any("has no archive" in one for one in status["problems"]))
+    cluster.put("part", "last")
+    cluster.await_status(is_healthy)
+    assert restored("part") == "last"
 
 
 def test_a_folder_that_its_archive_shows_to_be_old_founds_no_cluster():
@@ -183,6 +173,8 @@ def test_nf3_a_discarded_folder_gains_no_archive_by_founding_a_cluster():
         server.start()
     assert within(HANG_TIME, lambda: any(Path("new").glob("tenure-*")))
     server.stop()
+    succeed(cli("archive", "set", first.folder, "new"))
+    succeed(cli("archive", "skip", first.folder))
     first.enter("init")
     refused = first.cli("serve", first.folder, "--memory", "256MiB", *server.flags)
     assert refused.returncode == 19 and "went on as history" in refused.stderr, refused.stderr
@@ -259,7 +251,7 @@ def test_an_archive_that_hangs_stops_no_member():
     for value in ("second", "last"):
         cluster.switch_over()
         cluster.put("part", value)
-        cluster.await_whole()
+        cluster.await_sound_members()
     cluster.await_problem("the archive is")
     os.close(fuse)
     libc.umount2(b"share", 2)

@@ -14,7 +14,16 @@ def test_after_a_switchover():
     succeed(cli("restore", "backup", cluster.machines[0].folder))
     Path("archive").rename("away")
     Path("archive").mkdir()
-    cluster.form("--archive", Path("archive").resolve())
+    first = cluster.machines[0]
+    for machine in cluster.machines:
+        machine.flags = ["--archive", Path("archive").resolve()]
+    succeed(cli("archive", "skip", first.folder))
+    cluster.begin()
+    for machine in cluster.others(first):
+        machine.enter("join", by=first)
+        machine.start()
+    cluster.await_sound_members()
+    cluster.url = succeed(cli("url", first.folder))
     cluster.await_problem("mounted")
     cluster.switch_over()
     cluster.put("part", "confirmed")

@@ -229,6 +229,15 @@ class Cluster:
             lambda status: status.get("can_lose_one") and len(status["in_sync"]) == 3
         )
 
+    def await_sound_members(self):
+        """As await_whole, for a cluster of which some member lacks the archive."""
+        return self.await_status(
+            lambda status: (
+                len(status["in_sync"]) == len(status.get("etcd_voters", ())) == 3
+                and not any(one["trouble"] for one in status["members"])
+            )
+        )
+
     def await_same_commit(self):
         self.await_status(
             lambda status: (

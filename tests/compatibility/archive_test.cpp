@@ -21,10 +21,10 @@ class OldArchive : public testing::Test {
     server.set_flags({"--archive", archive});
   }
 
-  void serve(const std::string& folder) {
+  void serve(const std::string& folder, bool checked = true) {
     fs::remove_all(server.folder());
     fs::rename(copy.path() / folder, server.folder());
-    server.start();
+    checked ? server.start() : server.start_unchecked();
   }
 
   [[nodiscard]] Ran restore(const Command& more = {}) const {
@@ -134,7 +134,7 @@ TEST_F(OldArchive, AF8ARevocationSaysSoUntilAServerHasReachedTheArchive) {
     EXPECT_THAT(run_strake({"user", "add", copy.path() / "database", account}), warns);
   }
   fs::rename(archive, copy.path() / "away");
-  serve("database");
+  serve("database", /*checked=*/false);
   server.stop();
   EXPECT_THAT(run_strake({"user", "revoke", server.folder(), "ann"}), warns);
 
@@ -153,10 +153,10 @@ TEST_F(OldArchive, AN1AChangeSaysSoAfterRunsWithoutTheArchive) {
   serve("database");
   server.restart();
   server.stop();
-  const fs::path link = server.folder() / "archive-link";
-  EXPECT_THAT(run_strake({"user", "revoke", server.folder(), "admin"}), fails(Exit{}, link));
+  EXPECT_THAT(run_strake({"user", "revoke", server.folder(), "admin"}),
+              fails(Exit{}, "strake archive stop"));
   EXPECT_THAT(restore(), fails(Exit{}, "cannot know of all later changes"));
-  fs::remove(link);
+  ASSERT_THAT(run_strake({"archive", "stop", server.folder()}), succeeds());
   server.start();
   EXPECT_EQ(run_strake({"user", "add", server.folder(), "ann"}).err, "");
 }
@@ -185,7 +185,7 @@ TEST_F(OldArchive, CatchesUpAndCarriesOnAcrossTheUpgrade) {
 TEST_F(OldArchive, W9IsMissedIfItsDiskIsNotMountedAtTheUpgrade) {
   fs::rename(archive, copy.path() / "away");
   fs::create_directory(archive);
-  serve("database");
+  serve("database", /*checked=*/false);
   EXPECT_TRUE(eventually([&] { return server.log().find("mounted?") != std::string::npos; }));
   EXPECT_TRUE(fs::is_empty(archive));
 }
@@ -208,7 +208,7 @@ class UnmountedOldArchive : public OldArchive {
 TEST_F(UnmountedOldArchive, AC9IsMissedAfterARekey) {
   EXPECT_THAT(run_strake({"rekey", copy.path() / "database"}),
               fails(Exit{}, "a restore will undo it"));
-  serve("database");
+  serve("database", /*checked=*/false);
   EXPECT_TRUE(missed());
   EXPECT_TRUE(fs::is_empty(archive));
 }
@@ -217,22 +217,23 @@ TEST_F(UnmountedOldArchive, AC9IsMissedAfterARunWithoutIt) {
   server.set_flags({});
   serve("database");
   server.set_flags({"--archive", archive});
-  server.restart();
+  server.stop();
+  server.start_unchecked();
   EXPECT_TRUE(missed());
   EXPECT_TRUE(fs::is_empty(archive));
 }
 
 TEST_F(UnmountedOldArchive, AC9IsMissedIfNothingCanBeRecorded) {
   fs::create_directory(copy.path() / "database" / draft_of("archive-state"));
-  serve("database");
+  serve("database", /*checked=*/false);
   EXPECT_TRUE(missed());
   EXPECT_TRUE(fs::is_empty(archive));
 }
 
 TEST_F(UnmountedOldArchive, AC1BegunAfreshTakesTheOldFilesBack) {
-  serve("database");
+  serve("database", /*checked=*/false);
   ASSERT_TRUE(missed());
-  fs::create_directory(archive / history_folder_name(archived_histories(Directory(away)).at(0)));
+  server.set_archive(archive);
   ASSERT_THAT(run_at(url, {"backup", copy.path() / "afresh"}), succeeds());
   put("upgraded");
   const Contents before = contents();
@@ -256,9 +257,9 @@ TEST_F(OldArchive, O6IsStillMissedInANewFolder) {
   const Directory database(server.folder());
   const std::uint64_t history = archived_histories(Directory(archive)).at(0);
   fs::remove(server.folder() / "archive-state");
-  ArchiveState{history, ArchiveState::place_of(archive)}.write(database);
+  ArchiveState{history, 1}.write(database);
 
-  server.set_flags({"--archive", copy.path() / "quicker"});
+  server.set_archive(copy.path() / "quicker");
   server.start();
   EXPECT_TRUE(eventually([&] { return server.log().find("has a gap") != std::string::npos; }));
 }

@@ -148,7 +148,6 @@ TEST_P(ArchiveCompatibility, CarriesTheBackupAcrossTheUpgrade) {
   const fs::path archive = copy.path() / "archive";
   fs::rename(copy.path() / "database", server.folder());
   ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
-  fs::remove(server.folder() / "archive-link");  // It names where the fixture was made.
   server.set_flags({"--archive", archive});
   server.start();
   connect().update([](Transaction& tx) {

@@ -19,7 +19,7 @@ def serve_after_a_reboot(launcher):
     standby.stop()
     standby.launcher = launcher
     standby.start()
-    cluster.await_whole()
+    cluster.await_sound_members()
     cluster.switch_over("--to", standby.name)
     cluster.put("part", "confirmed")
     cluster.await_same_commit()

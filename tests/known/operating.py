@@ -1,5 +1,6 @@
 """What an operator does to a single server, and what its disks do to it."""
 
+import contextlib
 import os
 from pathlib import Path
 
@@ -40,6 +41,22 @@ def serve_instead(server, folder, *flags):
     server.stop()
     server.folder, server.flags = Path(folder).resolve(), flags
     server.start()
+
+
+def set_archive(folder, archive):
+    """Gives the flags that name it."""
+    succeed(cli("archive", "set", folder, archive))
+    return "--archive", Path(archive).absolute()
+
+
+@contextlib.contextmanager
+def unrecognised(server, archive="archive"):
+    """Meanwhile the stopped server may start, and mark its archive, but cannot archive there."""
+    [identity] = Path(archive).glob("identity-*")
+    hidden = identity.rename(identity.with_name("hidden"))
+    succeed(cli("archive", "skip", server.folder))
+    yield
+    hidden.rename(identity)
 
 
 def part_in(folder):

@@ -12,11 +12,12 @@ def test_that_was_given_no_archive():
     Path("archive").rename("away")
     Path("archive").mkdir()
     succeed(cli("restore", "backup", "new"))
+    succeed(cli("archive", "skip", "new"))
     serve_instead(server, "new", *server.flags)
     succeed(server.cli("backup", "second"))
     assert not within(5, lambda: server.health() == "ok"), "it reports good health"
 
-    Path("archive", server.status()["history"]).mkdir()  # The step for one that is really lost.
+    succeed(cli("archive", "set", "new", "archive"))  # The step for one that is really lost.
     assert within(HANG_TIME, lambda: "mounted" not in server.health()), server.health()
     succeed(server.cli("backup", "third"))
     assert within(HANG_TIME, lambda: server.health() == "ok"), server.health()

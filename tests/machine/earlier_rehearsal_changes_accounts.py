@@ -1,16 +1,14 @@
 """A rehearsal that 0.3.0 let into the live archive changes nothing in the live history."""
 
-from pathlib import Path
-
 from harness import Server, attempt, cli, succeed
-from operating import archived, put, remove_tenures, restore, serve_instead
+from operating import archived, put, remove_tenures, restore, serve_instead, set_archive
 
 
 def test_that_revoked_an_account_then():
     live, trial = archived(), Server()
     live.account("ann", "read-write")
     succeed(restore("spare"))
-    serve_instead(trial, "spare", "--archive", Path("its-own").resolve())
+    serve_instead(trial, "spare", *set_archive("spare", "its-own"))
     succeed(cli("backup", "second", "--url", succeed(cli("url", "spare"))))
     succeed(cli("user", "revoke", "spare", "ann"))
     trial.stop()

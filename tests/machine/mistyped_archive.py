@@ -1,9 +1,9 @@
-"""A restore does not pass for whole after a start that named another archive by mistake."""
+"""A start that names another archive by mistake is refused."""
 
 from pathlib import Path
 
 from harness import succeed
-from operating import archived, expect_whole_or_warned, put, restore, serve_instead
+from operating import archived, put, restore, serve_instead, starts_on
 
 
 def save_with(archive):
@@ -13,9 +13,10 @@ def save_with(archive):
     return server
 
 
-def test_that_the_server_makes():
-    save_with("archve").kill()
-    expect_whole_or_warned("confirmed")
+def test_that_does_not_exist():
+    server = archived()
+    assert not starts_on(server, server.folder, "--archive", Path("archve").absolute())
+    assert not Path("archve").exists()
 
 
 def test_but_not_by_another_name():

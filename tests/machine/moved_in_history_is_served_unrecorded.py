@@ -1,10 +1,9 @@
 """A new history confirms nothing with its archive until the earlier folder is barred."""
 
 import subprocess
-from pathlib import Path
 
 from harness import BIN, attempt, cli, mount, succeed
-from operating import archived, put, restore, serve_instead, starts_on
+from operating import archived, put, restore, serve_instead, set_archive, starts_on
 
 
 def test_on_a_read_only_disk(mode="ro"):
@@ -13,7 +12,7 @@ def test_on_a_read_only_disk(mode="ro"):
     earlier, flags = server.folder, server.flags
     server.stop()
     succeed(restore("new"))
-    serve_instead(server, "new", "--archive", Path("own").resolve())
+    serve_instead(server, "new", *set_archive("new", "own"))
     serve_instead(server, earlier, *flags)  # The trial was only a rehearsal so far.
     put(server, "old")
     server.stop()

@@ -1,7 +1,7 @@
 """An old disk is refused if its archive's mark shows a commit or a change that it lacks."""
 
 from harness import attempt, cli, succeed
-from operating import archived, put, restore, serve_instead, starts_on
+from operating import archived, put, restore, starts_on, unrecognised
 
 
 def rolled_back(work):
@@ -12,8 +12,10 @@ def rolled_back(work):
     server.stop()
     succeed(attempt("cp", "-a", server.folder, "snapshot"))
     succeed(cli("adopt", "snapshot", "--current"))  # So it looks as a volume's snapshot would.
-    serve_instead(server, server.folder)
-    work(server)
+    with unrecognised(server):
+        server.start()
+        work(server)
+        server.stop()
     started = starts_on(server, "snapshot", *usual)
     server.stop()
     return started

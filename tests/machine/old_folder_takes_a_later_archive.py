@@ -3,16 +3,26 @@
 import time
 from pathlib import Path
 
-from operating import archived, put, replace_by_a_restore, restore_short, serve_instead, starts_on
+from operating import (
+    archived,
+    put,
+    replace_by_a_restore,
+    restore_short,
+    serve_instead,
+    set_archive,
+    starts_on,
+)
 
 
 def test_after_a_second_restore():
     server = archived()
     replace_by_a_restore(server)
     restore_short("second")
-    serve_instead(server, "second", "--archive", Path("fresh").resolve())
+    serve_instead(server, "second", *set_archive("second", "fresh"))
     put(server, "newest")
     server.stop()
     Path("new/lineage").unlink()  # As `cluster dissolve` of an earlier release leaves it.
     Path("new/generation").write_text(f"{time.time_ns() // 10**6}\n")
-    assert not starts_on(server, "new", *server.flags), "the discarded history is served"
+    assert not starts_on(server, "new", *set_archive("new", "fresh")), (
+        "the discarded history is served"
+    )

@@ -1,7 +1,7 @@
 """A restore does not pass for whole if a commit was logged by one run and confirmed by the next."""
 
 from harness import HANG_TIME, Fault, background, require, skip_without, within
-from operating import archived, expect_whole_or_warned, put
+from operating import archived, expect_whole_or_warned, put, unrecognised
 
 
 def log_has(folder, value):
@@ -18,8 +18,8 @@ def test_after_a_restart():
     server.kill()
     fault.end()
     skip_without(not answers, "a machine that does not stall while a commit waits")
-    server.flags = ()
-    server.start()
-    require(within(HANG_TIME, lambda: answers), "the commit to be confirmed")
-    server.stop()
+    with unrecognised(server):
+        server.start()
+        require(within(HANG_TIME, lambda: answers), "the commit to be confirmed")
+        server.stop()
     expect_whole_or_warned("confirmed")

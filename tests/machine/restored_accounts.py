@@ -20,6 +20,7 @@ from harness import (
     succeed,
     within,
 )
+from operating import unrecognised
 
 
 def backed_up(**options):
@@ -55,17 +56,16 @@ def expect_accounts_at(commit, server, expected):
 
 @contextlib.contextmanager
 def without_archive(server):
-    flags, server.flags = server.flags, ()
-    server.start()
-    yield
-    server.stop()
-    server.flags = flags
+    with unrecognised(server):
+        server.start()
+        yield
+        server.stop()
 
 
 @contextlib.contextmanager
 def archive_away(server):
     Path("archive").rename("away")
-    Path(server.folder, "archive-link").unlink()  # Or its next start would wait.
+    succeed(cli("archive", "skip", server.folder))  # Or its next start would wait.
     yield
     Path("away").rename("archive")
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import harness
 from harness import HANG_TIME, Server, cli, in_time, require, succeed, within
+from operating import unrecognised
 
 INCOMPLETE = 23
 
@@ -102,11 +103,11 @@ def await_notice(archive):
 def test_mf9_one_that_a_start_left_out_says_so_until_a_backup():
     server = archived_server("archive")
     server.stop()
-    server.flags = ()
-    server.start()
-    succeed(server.cli("put", "part", input="second"))
-    await_notice("archive")
-    server.kill()
+    with unrecognised(server):
+        server.start()
+        succeed(server.cli("put", "part", input="second"))
+        await_notice("archive")
+        server.kill()
     assert cli("restore", "backup", "short", "--archive", "archive").returncode == INCOMPLETE
 
     server.flags = ("--archive", Path("archive").resolve())
@@ -124,13 +125,13 @@ def test_mf9_it_says_so_before_that_start_commits():
             shutil.rmtree(folder, ignore_errors=True)
         server = archived_server(disk / "archive", folder=disk / "db")
         server.stop()
-        server.flags = ()
-        server.start()
-        with server.connect() as db:
-            began = time.monotonic()
-            harness.make_objects(db)
-            took = time.monotonic() - began
-            server.kill()
+        with unrecognised(server, disk / "archive"):
+            server.start()
+            with server.connect() as db:
+                began = time.monotonic()
+                harness.make_objects(db)
+                took = time.monotonic() - began
+                server.kill()
         return took < 0.7
 
     disk = harness.small_disk("400m")

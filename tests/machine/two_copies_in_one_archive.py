@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from harness import Server, attempt, succeed
-from operating import archived, put, remove_tenures, restore, serve_instead, starts_on
+from operating import archived, put, remove_tenures, restore, serve_instead, set_archive, starts_on
 
 
 def test_while_the_other_runs():
@@ -12,7 +12,7 @@ def test_while_the_other_runs():
     link = Path("link").absolute()
     Path("spare").mkdir()
     link.symlink_to("spare")
-    serve_instead(other, "copy", "--archive", link)
+    serve_instead(other, "copy", *set_archive("copy", link))
     other.url = one.url.replace(one.address, other.address)
     for server in (other, one, other):
         put(server, "in use")
@@ -23,4 +23,4 @@ def test_while_the_other_runs():
     Path("spare").rename("gone")
     Path("spare").symlink_to("archive")
     one.start()
-    assert starts_on(other, "copy", "--archive", Path("its-own").resolve()), other.log()
+    assert starts_on(other, "copy", *set_archive("copy", "its-own")), other.log()

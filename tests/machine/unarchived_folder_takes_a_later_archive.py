@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from harness import HANG_TIME, Server, cli, require, succeed, within
-from operating import put, serve_instead, starts_on
+from operating import put, serve_instead, set_archive, starts_on
 
 
 def test_of_an_earlier_restore(first_flags=()):
@@ -19,6 +19,8 @@ def test_of_an_earlier_restore(first_flags=()):
     succeed(server.cli("backup", "later"))
     put(server, "confirmed")
     require(within(HANG_TIME, lambda: list(Path("archive").glob("tenure-*"))), "a generation")
+    if first_flags:
+        set_archive("first", "archive")
     if starts_on(server, "first", *flags):
         found = succeed(server.cli("get", "part"))
         barred = not starts_on(server, "second", *flags)

@@ -10,7 +10,7 @@ DISK_ERROR = 18  # An exit code.
 
 def end_the_wait(server):
     waited = within(HANG_TIME, lambda: "nobody is served" in server.log())
-    (server.folder / "archive-link").unlink()
+    succeed(cli("archive", "skip", server.folder))
     return waited
 
 

@@ -202,8 +202,8 @@ TEST_F(Archive, AC2TheOldFilesCanBeCopiedOverANewFolder) {
   server.stop();
   fs::rename(folder, old);
   const fs::path new_disk = scratch.path() / "new-disk";
-  server.set_flags({"--archive", new_disk});
-  server.start_unchecked();
+  server.set_archive(new_disk);
+  server.start();
   const CommitNumber last = write("new");
   ASSERT_TRUE(caught_up());
   server.stop();
@@ -649,7 +649,7 @@ TEST_F(EmptiedArchive, W9IsLeftAloneUntilItsFilesAreBack) {
   server.start_unchecked();
   write("kept");
   server.kill();
-  server.start_unchecked();
+  server.start();
   const CommitNumber last = write("kept too");
   EXPECT_TRUE(reports("is its disk mounted?"));
   ASSERT_TRUE(fs::is_empty(archive));
@@ -660,7 +660,7 @@ TEST_F(EmptiedArchive, W9IsLeftAloneUntilItsFilesAreBack) {
 
 TEST_F(EmptiedArchive, W9IsBegunAfreshByABackup) {
   server.start_waiting();
-  fs::create_directory(archive / history_folder_name(archived_histories(Directory(away)).at(0)));
+  server.set_archive(archive);
   server.await_ready();
   EXPECT_TRUE(reports("take a new backup"));
   back_up_again();
@@ -670,7 +670,7 @@ TEST_F(EmptiedArchive, W9IsBegunAfreshByABackup) {
 }
 
 TEST_F(EmptiedArchive, KA15IsNotBegunAfreshByABackupAlone) {
-  fs::remove(server.folder() / "archive-link");
+  ASSERT_THAT(run_strake({"archive", "skip", server.folder()}), succeeds());
   server.start();
   back_up_again();
   const CommitNumber last = write("kept");
@@ -726,19 +726,21 @@ TEST_F(Archive, IsNotMissedIfItWasOnlyPrunedAfterARestore) {
   EXPECT_TRUE(healthy());
 }
 
-TEST_F(Archive, LA9ARunWithoutItIsAProblemUntilItsLinkIsRemoved) {
+TEST_F(Archive, ANewHistoryWithoutItIsAProblemUntilItIsStopped) {
+  server.stop();
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--new-history"}), succeeds());
   server.set_flags({});
-  server.restart();
+  server.start();
   back_up_again();
   ASSERT_THAT(get("/health"), HasSubstr("running without its archive"));
-  fs::remove(server.folder() / "archive-link");
+  ASSERT_THAT(run_strake({"archive", "stop", server.folder()}), succeeds());
   EXPECT_TRUE(healthy());
 }
 
 TEST_F(EmptiedArchive, E5OnANewDiskRestoresWithTheOldOnesFiles) {
   const fs::path new_disk = scratch.path() / "new-disk";
-  server.set_flags({"--archive", new_disk});
-  server.start_unchecked();
+  server.set_archive(new_disk);
+  server.start();
   const CommitNumber last = write("on the new disk");
   EXPECT_TRUE(reports("gap"));
   const fs::path folder = history_folder().filename();

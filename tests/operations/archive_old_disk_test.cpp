@@ -100,7 +100,7 @@ TEST_F(OldDisk, CanBeKeptWithANewArchive) {
   expect_refusal();
   ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
   const fs::path new_archive = scratch.path() / "new-archive";
-  server.set_flags({"--archive", new_archive});
+  server.set_archive(new_archive);
   ASSERT_EQ(served(), "old");
   back_up_again();
   const CommitNumber later = write("later");
@@ -115,7 +115,9 @@ TEST_F(OldDisk, KA1IsRefusedByAnArchiveThatTheStartDoesNotName) {
 
 TEST_F(OldDisk, KA1IsRefusedThoughTheStartNamesANewArchive) {
   server.set_flags({"--archive", scratch.path() / "other"});
-  expect_refusal();
+  ASSERT_THROW(server.start(), std::runtime_error);
+  EXPECT_EQ(server.wait(), Exit::wrong_folder);
+  EXPECT_THAT(server.log(), HasSubstr("was set at " + archive.string()));
 }
 
 TEST_F(Archive, KA1IsAwaitedThoughTheStartDoesNotNameIt) {
@@ -138,7 +140,7 @@ TEST_F(OldDisk, KA2ServesNobodyUntilItsArchiveIsMounted) {
   EXPECT_TRUE(eventually([&] {
     return run({"curl", "--silent", "--noproxy", "*", "--write-out", "%{http_code}",
                 metrics.address() + "/health"})
-        .out.ends_with("archive-link\n503");
+        .out.ends_with("archive skip " + server.folder().string() + "`\n503");
   }));
   fs::rename(scratch.path() / "away", archive);
   expect_halt();
@@ -172,12 +174,11 @@ TEST_F(OldDisk, StaysRefusedWithoutTheArchive) {
 }
 
 TEST_F(OldDisk, IsRefusedAfterItHasMadeCommitsOfItsOwn) {
-  fs::remove(server.folder() / "archive-link");
-  server.set_flags({});
-  ASSERT_EQ(served(), "old");
+  fs::rename(archive, scratch.path() / "away");
+  ASSERT_EQ(served(/*checked=*/false), "old");
   for (int i = 0; i < 5; ++i) write("astray " + std::to_string(i));
   server.stop();
-  server.set_flags({"--archive", archive});
+  fs::rename(scratch.path() / "away", archive);
   expect_refusal();
   EXPECT_THAT(restore(), reaches(last));
 }

@@ -59,7 +59,7 @@ class StuckArchive : public Archive {
 TEST_F(StuckArchive, IsReportedAndLosesNothingWithinItsLimit) {
   write(noise(8 << 20));
   server.kill();
-  server.start_unchecked();
+  server.start();
   write("kept");
   EXPECT_TRUE(eventually([&] { return server.log().find("is stuck") != std::string::npos; }));
   free();

@@ -1,4 +1,5 @@
 // A restore has the accounts of its point, but keeps the archive's later revocations and keys.
+#include "archive/mark.hpp"
 #include "backup/dating.hpp"
 #include "folder/folder.hpp"
 #include "operations/accounts_fixture.hpp"
@@ -218,7 +219,7 @@ TEST_F(DamagedAfterTheCommit, AServerWritesTheRevocationAgain) {
 // Accounts change among commits that the archive takes only afterwards.
 class LateAccounts : public FaultyArchive {
  protected:
-  void change_between_commits(bool archive_is_away = false) {
+  void change_between_commits() {
     before_ = write("before");
     write("just before");
     EXPECT_THAT(add(server.folder(), "stayer"), unarchived());
@@ -228,7 +229,7 @@ class LateAccounts : public FaultyArchive {
     server.kill();
     EXPECT_THAT(revoke(server.folder(), "visitor"), succeeds());
     EXPECT_THAT(add(server.folder(), "joiner"), succeeds());
-    archive_is_away ? server.start_unchecked() : server.start();
+    server.start();
     after_ = write("after");
     write("last");
   }
@@ -260,18 +261,18 @@ TEST_F(LateAccounts, KeepTheirPlacesInAStuckArchiveWhateverTheClock) {
   fs::rename(archive, away);
   faults.turn_on("clock", -3600);  // The server's, and not the commands'.
   server.start_unchecked();
-  change_between_commits(/*archive_is_away=*/true);
+  change_between_commits();
   fs::rename(away, archive);
   expect_each_commit_to_have_its_own();
 }
 
 TEST_F(LateAccounts, KeepTheirPlacesAfterARunWithoutTheArchive) {
   server.stop();
-  server.set_flags({});
-  server.start();
+  fs::rename(archive, scratch.path() / "away");
+  server.start_unchecked();
   change_between_commits();
   server.stop();
-  server.set_flags({"--archive", archive});
+  fs::rename(scratch.path() / "away", archive);
   server.start();
   expect_each_commit_to_have_its_own();
 }
@@ -328,14 +329,15 @@ TEST_F(RestoredAccounts, AChangeSaysSoUntilTheServerHasReachedItsArchive) {
     server.start();
   };
   const auto unarchived = warns("a restore will undo it");
-  restart_with({"--archive", blocked});
-  EXPECT_THAT(add(server.folder(), "after-another-archive"), unarchived);
+  server.stop();
+  fs::rename(archive, scratch.path() / "away");
+  server.start_unchecked();
+  EXPECT_THAT(add(server.folder(), "while-it-is-away"), unarchived);
   server.stop();
   EXPECT_THAT(add(server.folder(), "while-it-is-stopped"), unarchived);
-  server.set_flags({});
-  server.start();
+  restart_with({});
   EXPECT_THAT(add(server.folder(), "while-it-is-left-out"), unarchived);
-  fs::remove(server.folder() / "archive-link");
+  ASSERT_THAT(run_strake({"archive", "stop", server.folder()}), succeeds());
   add_account("with-no-archive");
   restart_with({"--archive", blocked});
   EXPECT_THAT(add(server.folder(), "after-no-archive"), unarchived);
@@ -348,10 +350,11 @@ TEST_F(RestoredAccounts, AChangeSaysSoUntilTheServerHasReachedItsArchive) {
 TEST_F(RestoredAccounts, ARunWithoutTheArchiveKeepsNoRevocationFromIt) {
   add_account("leaver");
   server.stop();
-  server.set_flags({});
-  server.start();
+  fs::rename(archive, scratch.path() / "away");
+  server.start_unchecked();
   const CommitNumber last = write("unarchived");
   server.stop();
+  fs::rename(scratch.path() / "away", archive);
   revoke_account("leaver");
   EXPECT_THAT(restore(), reaches(last));
   EXPECT_EQ(accounts_in(target), "admin");
@@ -450,11 +453,12 @@ TEST_F(OlderFolder, NorByChangesWhileItsArchiveIsAway) {
 
 TEST_F(OlderFolder, HasBackupsThatTheArchiveDoesNotCarry) {
   roll_back();
-  fs::remove(server.folder() / "archive-link");
-  server.set_flags({});
-  server.start();
-  add_account("stranger");
+  fs::rename(archive, scratch.path() / "away");
+  server.start_unchecked();
+  EXPECT_THAT(add(server.folder(), "stranger"), warns("archive"));
   back_up_again();
+  server.stop();
+  fs::rename(scratch.path() / "away", archive);
   EXPECT_THAT(restore(), fails(corrupt, "another copy of the database"));
 }
 
@@ -470,8 +474,10 @@ TEST_F(RestoredAccounts, ASnapshotLeavesTheOriginalsArchiveAlone) {
   const fs::path beside = scratch.path() / "beside";
   fs::rename(server.folder(), beside);
   fs::copy(beside, server.folder(), fs::copy_options::recursive);
+  const ArchiveMark marked = ArchiveMark::read(folder);
   EXPECT_THAT(add(beside, "contractor-2"), warns("was copied"));
-  EXPECT_THAT(restore(), is_silent());
+  EXPECT_TRUE(ArchiveMark::read(folder) == marked);
+  EXPECT_THAT(restore(), warns("may not have reached the archive")) << "the first did not";
   EXPECT_EQ(accounts_in(target), "admin");
 
   fs::remove_all(server.folder());

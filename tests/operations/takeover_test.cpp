@@ -17,9 +17,16 @@ class Takeover : public FaultyArchive {
     later.set_flags({"--archive", archive});
   }
 
-  void restore_later() const {
+  // Later restores are given this archive.
+  void set_later_archive(const fs::path& path) {
+    later_archive = path;
+    later.set_flags({"--archive", path});
+  }
+
+  void restore_later() {
     const Ran restored = run_strake({"restore", backup, later.folder(), "--archive", archive});
     EXPECT_THAT(restored, testing::AnyOf(succeeds(), fails(incomplete, "a later history")));
+    if (later_archive != archive) later.set_archive(later_archive);
   }
 
   void adopt_later() const {
@@ -87,6 +94,7 @@ class Takeover : public FaultyArchive {
   }
 
   const fs::path earlier_archive = history_folder();
+  fs::path later_archive = archive;
   Faults later_faults;
   ServerProcess later{{.wrapper = later_faults.wrapper()}};
 };
@@ -98,7 +106,7 @@ TEST_F(Takeover, KA3BarsTheFolderFromBeforeARestoreWhateverTheClocks) {
   const std::string history = serve_later();
   later.stop();
   expect_refusal(server, halted, "went on as history " + history);
-  fs::remove(server.folder() / "archive-link");
+  fs::rename(archive, scratch.path() / "away");
   server.set_flags({});
   expect_refusal(server, halted, "went on as another history");
 }
@@ -134,7 +142,7 @@ TEST_F(Takeover, KA3BarsTheFolderThatAnAdoptionLeftUntilAnOperatorKeepsIt) {
 TEST_F(Takeover, KA3BarsTheEarlierFolderFromAnArchiveThatItNeverHad) {
   server.stop();
   restore_later();
-  for (ServerProcess* each : {&server, &later}) each->set_flags({"--archive", target});
+  for (ServerProcess* each : {&server, &later}) each->set_archive(target);
   const std::string history = serve_later();
   later.stop();
   expect_refusal(server, halted, "went on as history " + history);
@@ -188,8 +196,9 @@ TEST_F(Takeover, IsNotMadeByADiscardedFolderThatRelease03Dissolved) {
   go_on_anew();
   fs::remove_all(server.folder());
   fs::rename(later.folder(), server.folder());
-  for (ServerProcess* each : {&server, &later}) each->set_flags({"--archive", target});
+  set_later_archive(target);
   const std::string newest = go_on_anew();
+  server.set_archive(target);
   for (const fs::path& file : fs::directory_iterator(target)) {
     if (file.filename().string().starts_with("tenure-")) fs::remove(file);
   }
@@ -356,9 +365,9 @@ TEST_F(Takeover, NC5ThatIsUndoneHasItsRevocationsNamedByARestore) {
 TEST_F(Takeover, MH3IsMadeByASecondRestoreThatFirstHadAnotherArchive) {
   server.stop();
   go_on_anew();
-  later.set_flags({"--archive", target});
+  set_later_archive(target);
   const std::string newest = go_on_anew();
-  later.set_flags({"--archive", archive});
+  later.set_archive(archive);
   ASSERT_NO_THROW(later.start());
   expect_refusal(server, halted, "went on as history " + newest);
 }
@@ -368,8 +377,9 @@ TEST_F(Takeover, IsNotMadeByTheFirstOfTwoRestoresAtTheArchiveOfTheSecond) {
   go_on_anew();
   fs::remove_all(server.folder());
   fs::rename(later.folder(), server.folder());
-  for (ServerProcess* each : {&server, &later}) each->set_flags({"--archive", target});
+  set_later_archive(target);
   const std::string newest = go_on_anew();
+  server.set_archive(target);
   expect_refusal(server, halted, "went on as history " + newest);
   for (const char* mark : {"superseded", "behind"}) ASSERT_TRUE(fs::remove(server.folder() / mark));
   for (const fs::path& file : fs::directory_iterator(target)) {  // As release 0.3 left it (NF3).
@@ -403,12 +413,12 @@ TEST_F(Takeover, NF4ByATrialOfAnEarlierHistoryCanBeGivenUp) {
 }
 
 TEST_F(Takeover, MH4IsMadeByATrialWhoseFilesWereMovedIn) {
-  later.set_flags({"--archive", target});
+  set_later_archive(target);
   const std::string history = go_on_anew();
   ASSERT_THAT(run_at(server.url(), {"put", "note"}, "discarded"), succeeds());
   server.stop();
   fs::rename(target / history, archive / history);
-  later.set_flags({"--archive", archive});
+  later.set_archive(archive);
   serve_later();
   later.stop();
   expect_refusal(server, halted, "went on as history " + history);
@@ -437,7 +447,7 @@ TEST_F(Takeover, IsMadeByARestoreThatCommitsNothing) {
 
 TEST_F(Takeover, IsNotMadeByAnotherDatabaseOrATrialWithItsOwnArchive) {
   restore_later();
-  later.set_flags({"--archive", target});
+  later.set_archive(target);
   serve_later();
   ServerProcess beside({.flags = {"--archive", archive}});
   server.stop();

@@ -87,8 +87,14 @@ void ServerProcess::start_waiting() {
 
 void ServerProcess::start_unchecked() {
   start_waiting();
-  std::filesystem::remove(folder() / "archive-link");
+  if (run_strake({"archive", "skip", folder()}).code != 0) throw std::runtime_error("no skip");
   await_ready();
+}
+
+void ServerProcess::set_archive(const std::filesystem::path& archive) {
+  const Ran set = run_strake({"archive", "set", folder(), archive});
+  if (set.code != 0) throw std::runtime_error(set.err);
+  set_flags({"--archive", archive});
 }
 
 void ServerProcess::await_ready() {

@@ -61,6 +61,8 @@ class ServerProcess {
   void start_waiting();
   // Likewise, and then takes the step that has it serve all the same.
   void start_unchecked();
+  // Runs `strake archive set`, and has later starts name that archive.
+  void set_archive(const std::filesystem::path& archive);
   void await_ready();
   // As in a crash.
   void kill();

@@ -25,7 +25,7 @@ void check_request(const AccountRequest& request) {
 
 std::optional<AccountRecord> record_for(const AccountRequest& request, const Accounts& accounts,
                                         const Keys& keys) {
-  const auto& [kind, name, salt, role] = request;
+  const auto& [kind, name, salt, role, archive] = request;
   const auto found = accounts.by_name.find(name);
   AccountRecord record{accounts.revision + 1};
   if (kind == AccountRequest::Kind::add && found == accounts.by_name.end()) {
@@ -33,6 +33,12 @@ std::optional<AccountRecord> record_for(const AccountRequest& request, const Acc
   } else if (kind == AccountRequest::Kind::revoke && found != accounts.by_name.end() &&
              found->second.salt == salt) {
     record.change = AccountRevoked{name};
+  } else if (kind == AccountRequest::Kind::change_archive) {
+    ArchiveSetting next =
+        archive.stopped && !accounts.archive.path.empty() ? accounts.archive : archive;
+    next.stopped = archive.stopped;
+    if (next == accounts.archive) return std::nullopt;
+    record.change = std::move(next);
   } else {
     return std::nullopt;
   }

@@ -5,17 +5,19 @@
 
 #include "accounts/accounts.hpp"
 
-// What `strake user` asks of whoever has the store open. A request names one life of an account by
-// its salt, so it is safe to repeat. docs/internals/protocol.md tells how it travels.
+// What `strake user` or `strake archive` asks of whoever has the store open. A request names one
+// life of an account by its salt, so it is safe to repeat. docs/internals/protocol.md tells how it
+// travels.
 namespace strake {
 
 struct AccountRequest {
-  enum class Kind : std::uint8_t { find, add, revoke };
+  enum class Kind : std::uint8_t { find, add, revoke, change_archive };
 
   Kind kind = Kind::find;
   std::string name;
   std::string salt;
   Role role = Role::read_only;
+  ArchiveSetting archive;  // One that is stopped keeps any identity and path that the log has.
 };
 
 struct AccountAnswer {

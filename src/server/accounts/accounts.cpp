@@ -158,7 +158,6 @@ protocol::Credentials export_credentials(const Accounts& accounts, const Exporte
     keys["replaced"] = lineage.replaced;
     keys["replaced_below"] = lineage.replaced_below;
   }
-  if (exporter.archive_place != 0) keys["archive"] = exporter.archive_place;
   return {with_version(std::move(keys)), to_text(accounts)};
 }
 
@@ -168,7 +167,7 @@ Exporter exporter_of(const protocol::Credentials& exported) {
     Lineage lineage = Lineage::numbered(fields.value("generation", unknown));
     lineage.replaced = fields.value("replaced", lineage.replaced);
     lineage.replaced_below = fields.value("replaced_below", lineage.replaced_below);
-    return Exporter{std::move(lineage), fields.value("archive", unknown)};
+    return Exporter{std::move(lineage)};
   });
 }
 

@@ -51,7 +51,6 @@ inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "rea
 // What a restore needs to know of the folder that was backed up. Zero is unknown.
 struct Exporter {
   Lineage lineage;
-  std::uint64_t archive_place = 0;
 };
 // For a backup: the server's identity, and enough to check a secret but not to make one, nor to
 // sign anything.

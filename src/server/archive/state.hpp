@@ -11,8 +11,9 @@ struct ArchiveState {
   static constexpr const char* file_name = "archive-state";
 
   std::uint64_t history = 0;
-  // Of the folder that has been given files: an earlier history's, while there is no newest file.
-  std::optional<std::uint64_t> place;
+  // Of the archive that has been given files: an earlier history's, while there is no newest file.
+  // Earlier formats have a hash of its path.
+  std::optional<std::uint64_t> identity;
   // The commit of the newest backup or, until one finishes, the one before the first file.
   std::optional<CommitNumber> needed_from;
   std::optional<CommitNumber> newest_file;  // No folder has a later one.
@@ -24,15 +25,15 @@ struct ArchiveState {
   std::optional<std::uint64_t> later_history;
 
   bool operator==(const ArchiveState&) const = default;
-  // Whether that place was given files of this history.
-  [[nodiscard]] bool has_had_files() const { return place && newest_file; }
+  // Whether that archive was given files of this history.
+  [[nodiscard]] bool has_had_files() const { return identity && newest_file; }
 
   // Of a history that has yet to be archived or backed up.
   [[nodiscard]] static ArchiveState blank(std::uint64_t history) {
     return {.history = history, .lacks_backup = true};
   }
-  // If the database has none for this history, one that has only the place. If one block is bad it
-  // takes the other, which has the same unless a write was cut short. Throws Corrupt.
+  // If the database has none for this history, one that has only the identity. If one block is bad
+  // it takes the other, which has the same unless a write was cut short. Throws Corrupt.
   [[nodiscard]] static ArchiveState read(const Directory& database, std::uint64_t history);
   void write(const Directory& database) const;
   // Reads both blocks, only to find damage. Throws Corrupt.
@@ -43,28 +44,8 @@ struct ArchiveState {
   [[nodiscard]] static ArchiveState whatever_in(const Directory& database);
   // Zero if there is no state, or it cannot be read.
   [[nodiscard]] static std::uint64_t revision_in(const Directory& database);
-  // Follows no link, as a link to an empty disk is the same place.
-  [[nodiscard]] static std::uint64_t place_of(const std::filesystem::path& archive);
 };
 
-// What a restore knew of the archive before it. Zero is unknown.
-struct ArchiveBefore {
-  static constexpr const char* file_name = "archive-before";
-
-  std::uint64_t place = 0;        // Where the backup's server had it.
-  std::uint64_t fingerprint = 0;  // Of the folder that the restore read, which may be a copy.
-
-  [[nodiscard]] static ArchiveBefore read(const Directory& database);
-  void write(const Directory& database) const;
-};
-
-// Whether that path has had files of the database.
-[[nodiscard]] bool is_known_place(const Directory& database, const ArchiveState& state,
-                                  const std::filesystem::path& archive);
-// For an archive that has had files, `of_its_own` or of an earlier history. Throws Error if their
-// folder is not there.
-void require_mounted(const Directory& database, const std::filesystem::path& archive,
-                     std::uint64_t history, bool of_its_own);
 // Releases before 0.3 did not record whether there was a backup. Says whether they began the
 // history's `folder`, and neither it nor `needed_from` shows one.
 [[nodiscard]] bool shows_no_backup(const Directory& folder, std::uint64_t history,

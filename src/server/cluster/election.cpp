@@ -9,7 +9,8 @@ namespace {
 
 // The greater makes the better primary.
 auto merit(const Report& report) {
-  return std::tuple(report.trouble == Trouble::none, report.rank, report.membership.name);
+  return std::tuple(report.trouble == Trouble::none, !report.lacks_archive, report.rank,
+                    report.membership.name);
 }
 
 Term next_term(Term term) { return {term.founding, term.number + 1}; }

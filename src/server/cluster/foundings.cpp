@@ -24,7 +24,7 @@ bool does_without(const Report& first, const Report& other) {
 // The greatest is the one to found. Equals take turns, since a founder needs its own voter to work.
 auto claim_to_found(const Report* report) {
   return std::tuple(has_open_store(report->role), report->rank, report->membership.doubt.empty(),
-                    ~report->failed_foundings, report->membership.name);
+                    ~report->failed_foundings, !report->lacks_archive, report->membership.name);
 }
 
 }  // namespace
@@ -35,6 +35,11 @@ bool are_behind_archive(const std::vector<const Report*>& reports) {
   return best != reports.end() && (*best)->behind_archive;
 }
 
+bool await_archive(const std::vector<const Report*>& reports) {
+  return std::ranges::count(reports, ArchiveWait::pending, &Report::archive_wait) > 0 &&
+         std::ranges::count(reports, ArchiveWait::over, &Report::archive_wait) == 0;
+}
+
 bool may_found(const std::vector<const Report*>& reports, bool vouched) {
   if (unmet_witness(reports) != nullptr) return false;
   Stage stage = Stage::alone;
@@ -43,9 +48,9 @@ bool may_found(const std::vector<const Report*>& reports, bool vouched) {
     stage = std::max(stage, report->membership.stage);
     doubts += report->membership.doubt.empty() ? 0 : 1;
   }
+  if (are_behind_archive(reports)) return false;
   if (!vouched) return reports.size() == full_cluster && stage == Stage::formed && doubts <= 1;
-  return doubts == 0 && !are_behind_archive(reports) &&
-         (reports.size() == 1 ? stage == Stage::alone : stage >= Stage::first);
+  return doubts == 0 && (reports.size() == 1 ? stage == Stage::alone : stage >= Stage::first);
 }
 
 bool may_found_once_vouched_for(std::vector<const Report*> reports) {
@@ -127,7 +132,8 @@ bool Foundings::cannot_go_on(const Reports& all, Time now) {
 std::optional<Proposal> Foundings::called_for(const Report& self, Time now) {
   const auto possible = [&](const Proposal& proposal) {
     const Reports reports = reports_of(proposal.invited, self);
-    return may_found(reports, proposal.vouched) && std::ranges::all_of(reports, knows_its_log);
+    return may_found(reports, proposal.vouched) && !await_archive(reports) &&
+           std::ranges::all_of(reports, knows_its_log);
   };
   Proposal of_all{parts_.name(), with_self(parts_.others(now, &Report::hears_you))};
   if (cannot_go_on(reports_of(of_all.invited, self), now) && possible(of_all)) return of_all;

@@ -15,6 +15,7 @@ namespace strake::cluster {
 //    but one only if it has never met another, except for joiners that await their first copy.
 // 5. Once all have accepted, each confirms that it is still in this founding.
 // 6. Until the cluster is formed, a founding needs both an operator and the first member.
+// 7. After a cold start, one member must have read the archive, and found its log no older.
 class Foundings {
  public:
   // `forget` makes the member stop leading and following, and forget its trust and the register.
@@ -63,6 +64,8 @@ class Foundings {
 [[nodiscard]] bool could_lead(const std::vector<const Report*>& reports);
 // Whether even the best of these members' logs lacks something that the archive has.
 [[nodiscard]] bool are_behind_archive(const std::vector<const Report*>& reports);
+// Whether these members have all just started, and none has been let go on by the archive.
+[[nodiscard]] bool await_archive(const std::vector<const Report*>& reports);
 // Whether the disks of these members allow a founding among them.
 [[nodiscard]] bool may_found(const std::vector<const Report*>& reports, bool vouched);
 [[nodiscard]] bool may_found_once_vouched_for(std::vector<const Report*> reports);

@@ -118,6 +118,21 @@ void Member::on_archive_read(bool is_ahead, Time now) {
   if (std::exchange(state_->behind_archive, is_ahead) != is_ahead) state_->advance(now);
 }
 
+void Member::on_archive_sought(ArchiveWait wait, bool lacks, Time now) {
+  state_->lacks_archive = lacks;
+  if (std::exchange(state_->archive_wait, wait) != wait) state_->advance(now);
+}
+
+void Member::on_archive_changed(Time now) {
+  State& state = *state_;
+  if (state.leadership && state.parts.alone()) {
+    state.resign("the archive has been changed", now);
+    state.advance(now);
+  } else {
+    std::ignore = switch_over({}, now);
+  }
+}
+
 void Member::on_timer(Time now) {
   State& state = *state_;
   if (state.follower) state.follower->retry(now);

@@ -61,6 +61,10 @@ class Member {
   void on_witness(const Evidence& evidence, Time now);
   // Whether the archive has a confirmed change that outline() lacks. That outweighs vouch().
   void on_archive_read(bool is_ahead, Time now);
+  // As in Report.
+  void on_archive_sought(ArchiveWait wait, bool lacks, Time now);
+  // The primary gives up its store, so that whoever serves next uses the archive that is now set.
+  void on_archive_changed(Time now);
 
   // Due at next_timer(), which any event may move.
   void on_timer(Time now);

@@ -113,6 +113,8 @@ Report Member::State::report(Time now) const {
               .force_time = watch.force_time(now)};
   // A doubt counts from when it arises until it is cleared on the disk.
   if (!parts.membership.doubt.empty()) self.membership.doubt = parts.membership.doubt;
+  self.archive_wait = archive_wait;
+  self.lacks_archive = lacks_archive;
   keeper.describe(self);
   const auto add = [&](Trouble trouble) {
     if (self.trouble == Trouble::none) self.trouble = trouble;
@@ -372,7 +374,10 @@ void Member::State::halt_for_a_witness(Time now) {
 }
 
 std::optional<Name> Member::State::best_successor(Time now) const {
-  const Names& names = parts.configuration().in_sync;
+  Names names = parts.configuration().in_sync;
+  std::ranges::stable_partition(names, [&](const Name& name) {
+    return name == parts.name() || !parts.peers[name].report.lacks_archive;
+  });
   const auto found = std::ranges::find_if(
       names, [&](const Name& name) { return leadership->could_succeed(name, now); });
   return found == names.end() ? std::nullopt : std::optional(*found);

@@ -54,6 +54,7 @@ struct Member::State {
   // These are for a member that leads.
   [[nodiscard]] std::optional<Name> best_successor(Time now) const;
   void step_down(const Name& next, const std::string& reason, Time now);
+  void resign(const std::string& reason, Time now);
   void halt(const std::string& reason, Time now);
   [[nodiscard]] const Address& address_of(const Name& member) const;
 
@@ -68,6 +69,8 @@ struct Member::State {
   bool unreachable = false;
   Trouble disk_trouble = Trouble::none;
   bool behind_archive = false;
+  ArchiveWait archive_wait{};
+  bool lacks_archive = false;
   Trouble left_for = Trouble::none;  // Why it gave up leading, until its store is open again.
 
   std::optional<Follower> follower;
@@ -100,7 +103,6 @@ struct Member::State {
   void campaign(Time now);
   void rule(Time now);
   void halt_for_a_witness(Time now);
-  void resign(const std::string& reason, Time now);
 
   const Jobs::Owner owner_ = Jobs::new_owner();
   std::uint64_t incarnation_ = 0;  // Zero until its first heartbeat.

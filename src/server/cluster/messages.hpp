@@ -35,6 +35,13 @@ struct Proposal {
   Step step = Step::preparing;
 };
 
+// Whether a member that has just started lets the cluster go on, for all that the archive may know.
+enum class ArchiveWait : std::uint8_t {
+  none,     // It knows of no archive.
+  pending,  // It has yet to find its log as far as the archive.
+  over,     // It has, or has been told to skip that, or has seen the cluster serve.
+};
+
 // From every member to every other, at each heartbeat and whenever its part changes.
 struct Report {
   Membership membership;          // As on its disk.
@@ -65,6 +72,8 @@ struct Report {
   std::uint64_t your_durable = 0;    // The most that the receiver has said of that.
   bool behind_archive = false;       // That has a confirmed change which its log lacks.
   std::optional<Evidence> unmet{};   // A client's witness, for which its folder is not current.
+  bool lacks_archive = false;        // The database has one, which this machine cannot find.
+  ArchiveWait archive_wait{};        // For a founding.
   std::string halted;                // Why nobody may serve its log.
   std::uint64_t needs_log_from = 0;  // Even if it were to restart. Zero if it does not know.
   Duration force_time{};             // What its disk takes at best, lately. Zero if unknown.

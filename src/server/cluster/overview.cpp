@@ -35,6 +35,11 @@ std::string founding_obstacle(const Status& status, const Heard& heard) {
     if (member.role == Role::recovering) recovering.push_back(name);
     if (!member.doubt.empty()) doubts.push_back(fmt::format("{} ({})", name, member.doubt));
   }
+  const bool vouched = std::ranges::any_of(heard, &Report::vouched);
+  if (recovering.empty() && await_archive(heard) && may_found(heard, vouched)) {
+    return "a member to read the archive, which may show that these disks are old. To go on "
+           "without it, run `strake archive skip DIR` on a member";
+  }
   if (may_found(heard, false)) {
     Heard ready = heard;
     std::erase_if(ready, [](const Report* it) { return it->role == Role::recovering; });
@@ -88,7 +93,7 @@ std::string obstacle(const Status& status, const Heard& heard) {
 bool is_sound(const Report* report) {
   return report->membership.stage == Stage::formed && report->membership.doubt.empty() &&
          report->trusted && report->in_sync && report->register_works && report->halted.empty() &&
-         !report->checks_copy;
+         !report->checks_copy && !report->lacks_archive;
 }
 
 // The primary may know better than the member's own report.
@@ -110,6 +115,7 @@ MemberStatus status_of(const Parts& parts, const Address& address, const Report&
       .rank = report.rank,
       .checks_copy = heard && report.checks_copy,
       .votes = heard && report.seated && report.founding.number >= parts.founding.number,
+      .lacks_archive = heard && report.lacks_archive,
       .doubt = report.membership.doubt,
       .release = heard ? report.release : ""};
   if (leadership != nullptr && name != parts.name())

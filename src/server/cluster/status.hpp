@@ -55,6 +55,7 @@ struct MemberStatus {
   LogRank rank;                    // Of that log.
   bool checks_copy = false;        // As in Report.
   bool votes = false;              // It has a running voter in the newest etcd.
+  bool lacks_archive = false;      // As in Report.
   std::string doubt;               // As in Membership.
   std::string release;             // Empty unless it has been heard lately.
 };

@@ -139,9 +139,8 @@ std::vector<std::string> Folder::completing_files() {
 
 std::vector<std::string> Folder::own_files() {
   std::vector<std::string> names{
-      accounts_file,           newest_accounts_file, upgraded_file,           behind_file,
-      superseded_file,         archive_link_file,    ArchiveState::file_name, MemberFile::name,
-      ArchiveBefore::file_name};
+      accounts_file,   newest_accounts_file, upgraded_file,           behind_file,
+      superseded_file, archive_link_file,    ArchiveState::file_name, MemberFile::name};
   std::ranges::copy(numbering_files, std::back_inserter(names));
   std::ranges::copy(completing_files(), std::back_inserter(names));
   return names;
@@ -210,7 +209,6 @@ bool Folder::is_inherited() const { return is_unmigrated() || directory_.contain
 
 // So far, only the keys' format has said that there may be an archive.
 void Folder::note_inheritance() const {
-  expect_archive(directory_, std::nullopt);
   PrivateFile(directory_, upgraded_file, O_WRONLY | O_CREAT).force();
   directory_.force();
 }
@@ -357,12 +355,6 @@ void Folder::adopt(bool new_history) const {
   // A server of 0.1 may have given an archive files, but none of this history.
   if (history && is_inherited() && !ArchiveState::is_in(directory_)) {
     ArchiveState::blank(*history).write(directory_);
-  }
-  // The folder that it names is the old history's.
-  if (new_history && has_archive(directory_)) {
-    link_unreached_archive(directory_, read_link(directory_).archive);
-  } else if (has_archive(directory_) && (directory_.contains(behind_file) || noted_behind())) {
-    link_unreached_archive(directory_, "");  // It counts only if a start names it again.
   }
   if (!new_history && directory_.contains(superseded_file)) take_back_archive(found);
   if (directory_.remove(superseded_file)) directory_.force();

@@ -1,36 +1,35 @@
 #pragma once
-#include "folder/folder.hpp"
-#include "runtime/serve.hpp"
+#include "net/errand.hpp"
+#include "runtime/archive/archive_reading.hpp"
 
 namespace strake::server {
 
-// Keeps a single server whose folder has an archive from serving until it has read where that ends,
-// whether or not its options name it, or until an operator removes the folder's link.
+// Why a single server has let go of its store. It opens that again unless it is stopped.
+enum class Ending : std::uint8_t { stopped, awaits_archive, archive_changed };
+
+// Keeps a single server from serving until it has read where its archive ends, or an operator has
+// skipped or changed that archive.
 class ArchiveWait {
  public:
-  explicit ArchiveWait(const ServeOptions& options);
-  ArchiveWait(const ArchiveWait&) = delete;
-  ArchiveWait& operator=(const ArchiveWait&) = delete;
-  ~ArchiveWait();
+  explicit ArchiveWait(net::Address metrics);
 
   // Gives the archive a moment, and says whether to serve. A new history has then taken it over.
-  // Throws Halted if it shows the folder to be old, and CopiedFolder if it is another's.
-  [[nodiscard]] bool is_over(const Folder& folder, const Store& store);
+  // Throws Halted if it shows the folder to be old, CopiedFolder if it is another history's, and
+  // WrongFolder if it is another archive.
+  [[nodiscard]] bool is_over(const ArchivePlace& place, const Folder& folder, const Store& store);
   // If not, call this once the folder is free for commands. Meanwhile the log and health say why
-  // it waits. Says whether to start again, as it may be told to stop.
-  [[nodiscard]] bool sit_out();
+  // it waits.
+  [[nodiscard]] Ending sit_out();
 
  private:
-  class Attempt;
+  void begin_reading();
 
-  const ServeOptions& options_;
-  std::unique_ptr<Attempt> attempt_;
+  const net::Address metrics_;
   Duration patience_;
+  ArchivePlace place_;
+  std::optional<FolderOutline> outline_;
+  std::optional<net::Errand<std::optional<std::string>>> reading_;  // Gives what hinders it.
+  Time began_;
 };
-
-// For a command that makes a member of a folder: throws Halted if its archive shows it to be old.
-// Returns why it cannot judge.
-[[nodiscard]] std::optional<std::string> require_no_proof_in_archive(const Folder& folder,
-                                                                     const Store& store);
 
 }  // namespace strake::server

@@ -92,6 +92,8 @@ core::Settings core_settings(const Keys& keys, const Lineage& lineage,
 
 namespace {
 
+constexpr Duration time_to_leave_old_archive = std::chrono::seconds(2);
+
 // Every thread but the listener's, started and stopped in a safe order.
 class Engine {
  public:
@@ -135,8 +137,8 @@ void mark_if_behind(const Folder& folder, const Alarm& alarm) {
   }
 }
 
-// Says whether it did, as it may have to wait for its archive.
-bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
+// It leaves `options` as the next call needs them.
+Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
   const std::size_t file_limit = raise_file_limit();
   Folder folder(options.folder);
   Descriptor turn = folder.take_turn();
@@ -149,7 +151,7 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
   mend_lineage(folder.directory());
   if (MemberFile::is_in(folder.directory())) {
     serve_member(options, folder, std::move(turn), file_limit);
-    return true;
+    return Ending::stopped;
   }
   PosixDisk real_disk(folder.directory());
   WatchedDisk disk(real_disk);
@@ -172,35 +174,50 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
   } catch (const DiskError& error) {
     spdlog::warn("the keys stay without a checksum for now: {}", error.what());
   }
+  const auto choice =
+      std::make_shared<ArchiveChoice>(options.archive, folder, store.history(), accounts);
+  const std::optional<ArchivePlace> archive = choice->place();
+  store.tail().keep_log(archive.has_value());
+  std::atomic<bool> stopped = false;
   const auto stop = [&] {
+    stopped = true;
     options.on_stopping(nullptr);
     context.stop();
   };
   Alarm alarm(stop);
   bool must_wait = false;
-  alarm.guard([&] { must_wait = !wait.is_over(folder, store); });
+  alarm.guard([&] { must_wait = archive && !wait.is_over(*archive, folder, store); });
   mark_if_behind(folder, alarm);
   alarm.rethrow_if_sounded();
   if (must_wait) {
     store.close();
-    return false;
+    return Ending::awaits_archive;
   }
   std::optional<StopSignals> signals;
   {
-    const ArchiveWatch watch(options.archive, folder, store.history(), alarm, accounts);
-    ServerHealth server_health(folder, disk);
-    std::optional<ArchiverThread> archiver;
-    if (options.archive) {
-      archiver.emplace(*options.archive, folder, store, server_health.archive(), alarm);
+    const ArchiveWatch watch(choice, folder, store.history(), alarm, accounts);
+    const auto health = std::make_shared<ServerHealth>(folder, disk);
+    ServerHealth& server_health = *health;
+    std::optional<Archiving> archiving;
+    if (archive) {
+      archiving.emplace(
+          *archive, folder, store, std::shared_ptr<ArchiveGate>(health, &health->archive()),
+          ArchiverThread::Use::serving,
+          [&](const Alarm& proof) { alarm.guard([&] { proof.rethrow_if_sounded(); }); });
+    }
+    if (options.archive_required) {
+      store.tail().require_follower();
+      server_health.archive().insist();
     }
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();
-    mark_what_archive_lacks(server_health.archive(), options.archive, folder, store);
+    if (archive) mark_what_archive_lacks(server_health.archive(), *archive, store);
     const Lineage lineage = lineage_of(folder.directory());
     Engine engine(folder, lineage, store, options.store, workers_within(file_limit), server_health,
                   alarm);
-    AccountService account_service(folder, store, std::move(accounts), engine.host(), server_health,
-                                   alarm);
+    AccountService account_service(
+        folder, store, std::move(accounts), engine.host(), server_health,
+        {choice, archive, options.archive_required, server_health, [&] { context.stop(); }}, alarm);
     const Monitor monitor(options.metrics,
                           [&] { return engine.host().status(std::chrono::seconds(3)); });
     server_health.on_monitor(monitor.address().to_string());
@@ -226,20 +243,29 @@ bool try_to_serve(const ServeOptions& options, ArchiveWait& wait) {
     alarm.guard([&] {
       if (!store.log_was_removed()) signals.reset();  // Or a signal would lose commits.
     });
-    spdlog::info("stopping");
+    spdlog::info(stopped ? "stopping" : "starting again, since the archive has been changed");
+    server_health.archive().give_up();
+    if (archiving && !stopped) archiving->limit_wait(time_to_leave_old_archive);  // It may hang.
+    options.listen = net::Address{endpoint.address().to_string(), endpoint.port()};
+    options.metrics = monitor.address();
   }
   mark_if_behind(folder, alarm);
   alarm.guard([&] { store.outlive_log(); });
   alarm.rethrow_if_sounded();
   store.close();
-  return true;
+  return stopped ? Ending::stopped : Ending::archive_changed;
 }
 
 }  // namespace
 
 void serve(const ServeOptions& options) {
-  ArchiveWait wait(options);
-  while (!try_to_serve(options, wait) && wait.sit_out()) {
+  ServeOptions current = options;
+  ArchiveWait wait(options.metrics);
+  for (;;) {
+    Ending ending = try_to_serve(current, wait);
+    if (ending == Ending::awaits_archive) ending = wait.sit_out();
+    if (ending == Ending::stopped) return;
+    if (ending == Ending::archive_changed) current.archive.reset();  // The log has the last word.
   }
 }
 

@@ -13,6 +13,7 @@ struct ServeOptions {
   std::optional<net::Address> listen;  // By default loopback, or a member's own address.
   net::Address metrics;
   std::optional<std::filesystem::path> archive;
+  bool archive_required = false;  // No commit goes on without it.
   StoreOptions store;
   // Called on any thread, perhaps more than once, when the server begins to stop: with the error
   // that forced it to, once that is known. Stopping may wait for a disk for ever.

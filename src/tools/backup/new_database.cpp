@@ -2,13 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "archive/link.hpp"
-#include "archive/state.hpp"
 #include "folder/folder.hpp"
 #include "folder/lineage_file.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
-#include "store/disk/fingerprint.hpp"
 #include "store/recovery/id_draw.hpp"
 
 namespace strake::backup {
@@ -101,23 +98,6 @@ Forced NewDatabase::flush() {
 void NewDatabase::stop() {
   stopping_ = true;
   threads_.clear();
-}
-
-void NewDatabase::expect_archive(const std::filesystem::path& archive) {
-  const std::string link = link_path(folder_.directory()).filename();
-  folder_.expect(
-      {link, draft_of(link), ArchiveState::file_name, draft_of(ArchiveState::file_name)});
-  link_unreached_archive(folder_.directory(), std::filesystem::absolute(archive));
-  ArchiveState state = ArchiveState::blank(store_.history());
-  state.place = ArchiveState::place_of(archive);
-  state.write(folder_.directory());
-  archive_fingerprint_ = fingerprint(Directory(archive).descriptor(), archive);
-}
-
-void NewDatabase::note_usual_archive(std::uint64_t place) {
-  if (place == 0 && archive_fingerprint_ == 0) return;
-  folder_.expect({ArchiveBefore::file_name, draft_of(ArchiveBefore::file_name)});
-  ArchiveBefore{place, archive_fingerprint_}.write(folder_.directory());
 }
 
 void NewDatabase::finish(const Credentials& credentials, const Predecessors& predecessors) {

@@ -39,11 +39,6 @@ class NewDatabase final : private LogDriver::Host {
   // Once that core has gone.
   void take_back() { last_commit_ = flush().state.commit(); }
 
-  // Commands that change accounts then warn, until a server has reached an archive. No server takes
-  // an empty folder at that path for a new one.
-  void expect_archive(const std::filesystem::path& archive);
-  // Nor at that place, unless it is zero. This comes second.
-  void note_usual_archive(std::uint64_t place);
   void finish(const Credentials& credentials, const Predecessors& predecessors = {});
 
  private:
@@ -62,7 +57,6 @@ class NewDatabase final : private LogDriver::Host {
   NewFolder folder_;
   NewDisk disk_;
   Store store_;
-  std::uint64_t archive_fingerprint_ = 0;
   CommitNumber last_commit_ = 0;
 
   Mutex flushing_;  // Makes its holder the driver's writer, and guards the next.

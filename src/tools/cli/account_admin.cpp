@@ -53,6 +53,10 @@ void AccountAdmin::revoke(const std::string& name) {
     report_no_account(name);
 }
 
+bool AccountAdmin::change_archive(const ArchiveSetting& archive) {
+  return ask({.kind = AccountRequest::Kind::change_archive, .archive = archive}).changed;
+}
+
 Holdings AccountAdmin::holdings() {
   const std::optional<net::Address> address = open();
   if (!address) return stopped_.value().holdings();

@@ -20,6 +20,8 @@ class AccountAdmin {
   [[nodiscard]] net::Url add(const std::string& name, Role role);
   // Throws NotFound.
   void revoke(const std::string& name);
+  // Says whether that changed anything. Once a second call has returned, any server goes by it.
+  bool change_archive(const ArchiveSetting& archive);
   // A server is asked as one of the accounts that remain. Throws if there is none.
   [[nodiscard]] Holdings holdings();
   // Throws FolderInUse if there is a server.

@@ -42,9 +42,15 @@ std::map<std::string, CLI::Option*> settings_of(CLI::App& command) {
 }
 
 void apply(CLI::Option& option, const toml::node& value) {
-  if (!value.is_string() && !value.is_number()) throw Misuse("its value must be in quotes");
+  if (option.get_expected_min() == 0) {
+    if (!value.is_boolean()) throw Misuse("its value must be true or false, with no quotes");
+  } else if (!value.is_string() && !value.is_number()) {
+    throw Misuse("its value must be in quotes");
+  }
   if (option.count() > 0) return;
-  if (const auto* fraction = value.as_floating_point()) {
+  if (const auto* flag = value.as_boolean()) {
+    option.add_result(**flag ? "true" : "false");
+  } else if (const auto* fraction = value.as_floating_point()) {
     option.add_result(fmt::format("{}", **fraction));
   } else {
     option.add_result(value.is_string() ? **value.as_string()

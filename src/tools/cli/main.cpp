@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "accounts/accounts.hpp"
+#include "cli/archive_commands.hpp"
 #include "cli/backup_commands.hpp"
 #include "cli/check_out_commands.hpp"
 #include "cli/client_commands.hpp"
@@ -141,6 +142,8 @@ void add_serve_command(CLI::App& app, Arguments& args) {
   add_port_option(serving, "--metrics", options.metrics, "Where to answer /metrics and /health");
   serving.add_option("--archive", args.archive, "Copy the log here, to carry backups forward")
       ->option_text("FOLDER");
+  serving.add_flag("--archive-required", options.archive_required,
+                   "Refuse commits while the archive is stuck or behind");
   add_size_option(serving, "--archive-limit", args.archive_limit,
                   "The most log to keep for an archive that is stuck");
   add_size_option(serving, "--revision-limit", options.store.revision_bytes,
@@ -153,7 +156,7 @@ void add_serve_command(CLI::App& app, Arguments& args) {
     if (args.config) apply_config_file(*args.config, serving);
     options.folder = args.folder;
     options.archive = args.archive;
-    if (args.archive) options.store.kept_log_bytes = args.archive_limit;
+    options.store.kept_log_bytes = args.archive_limit;
     cli::serve(options);
   });
 }
@@ -205,6 +208,20 @@ void add_user_commands(CLI::App& app, Arguments& args) {
   auto& revoking = folder_command(user, "revoke", "Remove an account and end its sessions", args);
   revoking.add_option("NAME", args.account, "The account")->required();
   revoking.callback([&] { revoke_user(member_within(args.folder), args.account); });
+}
+
+void add_archive_commands(CLI::App& app, Arguments& args) {
+  CLI::App& archive = *app.add_subcommand("archive", "Set, stop or skip a database's archive");
+  archive.require_subcommand(1);
+  auto& setting = folder_command(archive, "set", "Archive in this folder from now on", args);
+  setting.add_option("FOLDER", args.path, "A new archive, or where the present one now is")
+      ->required();
+  setting.callback([&] { set_archive(member_within(args.folder), args.path); });
+  folder_command(archive, "stop", "Stop archiving", args).callback([&] {
+    stop_archive(member_within(args.folder));
+  });
+  folder_command(archive, "skip", "Serve without waiting for it, until it is back", args)
+      .callback([&] { go_on_without_archive(member_within(args.folder)); });
 }
 
 // A command that reaches a cluster through a folder of its own, or else by a URL.
@@ -455,6 +472,7 @@ void run(int argc, char** argv) {
   app.require_subcommand(0, 1);
   add_server_commands(app, args);
   add_user_commands(app, args);
+  add_archive_commands(app, args);
   add_cluster_commands(app, args);
   add_client_commands(app, args);
   add_watch_commands(app, args);

@@ -4,7 +4,6 @@
 
 #include <fmt/format.h>
 
-#include "archive/link.hpp"
 #include "cli/cluster_commands.hpp"
 #include "cli/stopped_database.hpp"
 #include "cluster/member.hpp"
@@ -15,7 +14,7 @@
 #include "folder/kinds.hpp"
 #include "net/crypto.hpp"
 #include "net/errand.hpp"
-#include "runtime/cluster/archive_lookout.hpp"
+#include "runtime/archive/archive_reading.hpp"
 #include "runtime/cluster/overview.hpp"
 #include "runtime/listener/listener.hpp"
 #include "store/replica/replica.hpp"
@@ -54,14 +53,13 @@ StoppedDatabase::State migrate(const Folder& database, bool ask_archive) {
   return state;
 }
 
-// A member never waits for its archive, as a single server would have.
 StoppedDatabase::State migrate_current(const Folder& database) {
   StoppedDatabase::State state = migrate(database, /*ask_archive=*/true);
   if (!state.unread_archive) return state;
   throw DiskError(
       fmt::format("the archive must be read first, since this disk may be older: {}. To go on "
-                  "without that check, remove {}",
-                  *state.unread_archive, link_path(database.directory()).string()));
+                  "without that check, run `strake archive skip {}`",
+                  *state.unread_archive, database.path().string()));
 }
 
 void make_first_member(const Folder& database, const cluster::Address& self,
@@ -250,7 +248,7 @@ void require_best_copy(const Folder& folder, const std::vector<server::Overview>
   const std::uint64_t history = MemberFile::read(folder.directory()).membership.history;
   const net::Errand<std::optional<std::string>> look(
       "strake-lookout", [folder, history, log = outline_of_log(disk)] {
-        return server::lack_shown_by_archive({}, folder, history, log);
+        return server::lack_shown_by_archive(folder, history, log);
       });
   if (!look.ends_within(time_to_read_archive)) {
     throw Misuse(
@@ -275,9 +273,8 @@ void give_up_damaged_log(const Folder& folder) {
   file.membership.doubt = "`cluster force --anyway` was begun on it";
   file.write(folder.directory());
   try {
-    const Store opened(
-        disk, server::with_log_kept_for_archive(folder, {.memory_bytes = 256 * limits::mib}),
-        AsMember{.in_doubt = true, .may_lose_end = true});
+    const Store opened(disk, server::with_log_kept_for_archive({.memory_bytes = 256 * limits::mib}),
+                       AsMember{.in_doubt = true, .may_lose_end = true});
   } catch (const Corrupt&) {  // NOLINT(bugprone-empty-catch): a new history may get past it.
   }
 }
@@ -392,7 +389,6 @@ void furnish(const fs::path& folder, const server::Bootstrap& bootstrap,
   const Directory directory(folder);
   file.write(directory);
   write_lineage(directory, bootstrap.lineage);
-  if (bootstrap.archive_before.place != 0) bootstrap.archive_before.write(directory);
   Folder::complete(directory, bootstrap.keys);
 }
 

@@ -8,7 +8,7 @@
 #include "core/claims/check_out_page.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "net/crypto.hpp"
-#include "runtime/archive_wait.hpp"
+#include "runtime/archive/archive_reading.hpp"
 
 namespace strake::cli {
 namespace {
@@ -36,9 +36,11 @@ StoppedDatabase::StoppedDatabase(Folder folder, Descriptor turn)
     : turn_(std::move(turn)),
       folder_(std::move(folder)),
       disk_(folder_.directory()),
-      store_(checked(folder_, disk_), server::with_log_kept_for_archive(folder_, options),
+      store_(checked(folder_, disk_), server::with_log_kept_for_archive(options),
              net::random_number()),
-      accounts_(import_accounts(folder_, store_)) {
+      accounts_(import_accounts(folder_, store_)),
+      archive_(folder_, store_.history(), accounts_) {
+  store_.tail().keep_log(archive_.place() || archive_.doubt());
   folder_.directory().force_path();  // It may just have been renamed.
 }
 
@@ -52,7 +54,8 @@ AccountAnswer StoppedDatabase::carry_out(const AccountRequest& request) {
 StoppedDatabase::State StoppedDatabase::migrate(bool ask_archive) {
   if (!store_.accounts()) no_room_for_accounts().raise();
   folder_.require_keys_of(accounts_);
-  auto unread = ask_archive ? server::require_no_proof_in_archive(folder_, store_) : std::nullopt;
+  const auto archive = ask_archive ? archive_.place() : std::nullopt;
+  auto unread = archive ? server::require_no_proof_in(*archive, folder_, store_) : std::nullopt;
   folder_.add_checksum();
   return {store_.history(), store_.newest().commit(), store_.accounts().value().revision,
           std::move(unread)};
@@ -99,7 +102,7 @@ void StoppedDatabase::log(const AccountRecord& record) {
       if (!store_.maintain()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   };
-  server::announce_change(folder_, store_.history(),
+  server::announce_change(archive_, folder_, store_.history(),
                           {.revision = record.revision, .feared = store_.newest().commit()});
   try {
     if (!store_.accounts()) {
@@ -115,7 +118,7 @@ void StoppedDatabase::log(const AccountRecord& record) {
 }
 
 void StoppedDatabase::close(const server::OnUnarchived& on_unarchived) {
-  server::catch_up_archive(folder_, store_, on_unarchived);
+  server::catch_up_archive(archive_, folder_, store_, on_unarchived);
   try {
     for (int step = 0; step < upkeep_steps; ++step) store_.clean();
     store_.close();

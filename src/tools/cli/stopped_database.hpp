@@ -47,6 +47,7 @@ class StoppedDatabase {
   PosixDisk disk_;
   Store store_;
   Accounts accounts_;
+  const server::ArchiveChoice archive_;  // As it was at first.
 };
 
 }  // namespace strake::cli

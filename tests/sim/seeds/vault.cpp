@@ -117,7 +117,7 @@ Vault::Vault(Scheduler& scheduler, ServerOptions& options, Complain complain)
       options_(options),
       complain_(std::move(complain)),
       folder_(scheduler_.dice()),
-      setup_{.archive = folder_.path() / "archive",
+      setup_{.archive = {folder_.path() / "archive"},
              .database = Directory(folder_.path()).make_child("database"),
              .file_bytes = scheduler_.dice().scale(8, 512) * block_size,
              .tail_bytes = scheduler_.dice().scale(4, 256) * block_size,
@@ -183,8 +183,9 @@ Vault::~Vault() {
 
 bool Vault::has_files() const {
   std::error_code missing;
-  return std::ranges::any_of(std::filesystem::recursive_directory_iterator(setup_.archive, missing),
-                             [](const auto& entry) { return entry.path().extension() == ".log"; });
+  return std::ranges::any_of(
+      std::filesystem::recursive_directory_iterator(setup_.archive.path, missing),
+      [](const auto& entry) { return entry.path().extension() == ".log"; });
 }
 
 void Vault::maybe_stall() {
@@ -229,11 +230,12 @@ void Vault::apply(const WholeCommit& commit, Copy& backup) {
 }
 
 void Vault::restore(Copy& backup) {
-  const auto histories = Directory::find(setup_.archive)
-                             ? archived_histories(Directory(setup_.archive))
+  const auto histories = Directory::find(setup_.archive.path)
+                             ? archived_histories(Directory(setup_.archive.path))
                              : std::vector<std::uint64_t>();
-  const auto archive =
-      histories.empty() ? std::nullopt : backup::ArchiveReader::open(setup_.archive, histories[0]);
+  const auto archive = histories.empty()
+                           ? std::nullopt
+                           : backup::ArchiveReader::open(setup_.archive.path, histories[0]);
   if (!archive) return;
   const auto visit = [&](const ArchiveRecord& record) {
     if (const auto* commit = std::get_if<WholeCommit>(&record)) apply(*commit, backup);
@@ -253,7 +255,7 @@ void Vault::restore(Copy& backup) {
 }
 
 CommitNumber Vault::note_ends(const backup::ArchiveReader& archive) {
-  const Directory folder(setup_.archive / history_folder_name(archive.history()));
+  const Directory folder(setup_.archive.path / history_folder_name(archive.history()));
   const ArchiveEnd end = archive.end().value_or(ArchiveEnd{});
   archived_.emplace(end.through.number, end.through.epoch);
   CommitNumber last = end.through.number;

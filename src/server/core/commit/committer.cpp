@@ -12,6 +12,7 @@
 #include "model/revision.hpp"
 #include "model/sequence.hpp"
 #include "store/commit/handover.hpp"
+#include "store/commit/log_tail.hpp"
 
 namespace strake::core {
 namespace {
@@ -316,6 +317,11 @@ bool Committer::is_batch_of_upload(const Transaction& transaction) const {
 }
 
 Ruling Committer::admit(Transaction& transaction) {
+  if (!store_.tail().admits_commits()) {
+    return Failure{
+        Cause::unavailable,
+        "the server requires its archive, which is stuck or behind; see `strake status`"};
+  }
   if (transaction.revision) {
     return revisions_.rule_on(transaction, sessions_.find(transaction.session)->peer,
                               last_commit_ + 1, deferred_.partly_logged());

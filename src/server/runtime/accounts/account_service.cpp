@@ -7,7 +7,6 @@
 
 #include "folder/inherited_accounts.hpp"
 #include "net/threads.hpp"
-#include "runtime/archive/archive_hooks.hpp"
 
 namespace strake::server {
 namespace {
@@ -20,16 +19,16 @@ constexpr Duration poll_interval = 10ms;
 }  // namespace
 
 AccountService::AccountService(const Folder& folder, const Store& store, Accounts accounts,
-                               ServiceHost& host, ServerHealth& server_health, Alarm& alarm)
+                               ServiceHost& host, ServerHealth& server_health,
+                               ArchiveSteward archive, Alarm& alarm)
     : folder_(folder),
       host_(host),
       server_health_(server_health),
+      archive_(std::move(archive)),
       active_accounts_(std::move(accounts)),
       imported_(store.accounts().has_value()),
       thread_(net::start_thread("strake-accounts",
-                                [this, &alarm] { alarm.guard([this] { run(); }); })) {
-  check_link();
-}
+                                [this, &alarm] { alarm.guard([this] { run(); }); })) {}
 
 AccountService::~AccountService() {
   const MutexLock lock(mutex_);
@@ -46,12 +45,12 @@ void AccountService::submit(AccountRequest request, Reply reply) {
 void AccountService::run() {
   try {
     while (!stopping_) {
+      tend_archive();
       if (const auto job = next_job()) {
         job->reply(carry_out(job->request));
       } else if (!stopping_) {
         import_accounts();
         check_keys();
-        check_link();
       }
     }
   } catch (const Stopped&) {  // NOLINT(bugprone-empty-catch): the command asks whoever is next.
@@ -69,6 +68,10 @@ std::optional<AccountService::Job> AccountService::next_job() {
 }
 
 CommandReply AccountService::carry_out(const AccountRequest& request) {
+  const bool of_archive = request.kind == AccountRequest::Kind::change_archive;
+  if (of_archive && archive_.is_outdated()) {
+    return protocol::Failure{protocol::Cause::not_primary, "it is changing its archive"};
+  }
   const auto record = revoked_salts_.contains(request.salt)
                           ? std::nullopt
                           : record_for(request, active_accounts_.accounts(), folder_.keys());
@@ -76,13 +79,13 @@ CommandReply AccountService::carry_out(const AccountRequest& request) {
     if (!import_accounts() || !log(*record)) return no_room_for_accounts();
     const bool revoked = request.kind == AccountRequest::Kind::revoke;
     if (revoked) revoked_salts_.insert(request.salt);
-    spdlog::info("the account {} is {}", request.name, revoked ? "revoked" : "added");
+    if (!of_archive)
+      spdlog::info("the account {} is {}", request.name, revoked ? "revoked" : "added");
   }
   AccountAnswer answer = answer_to(request, active_accounts_.accounts(), record.has_value());
   // One that finds nothing to do may be repeating a command that was killed.
   if (imported_ && (request.kind != AccountRequest::Kind::find || !answer.salt)) {
-    answer.unarchived =
-        await_archive(server_health_.archive(), folder_, active_accounts_.accounts().revision);
+    answer.unarchived = archive_.await_archive(active_accounts_.accounts().revision);
   }
   return answer;
 }
@@ -125,11 +128,11 @@ void AccountService::check_keys() {
   }
 }
 
-void AccountService::check_link() {
-  try {
-    server_health_.on_link(lack_of_archive(server_health_.archive(), folder_));
-  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): check_keys() reports that disk.
+void AccountService::tend_archive() {
+  if (const auto record = archive_.record_for(active_accounts_.accounts()); record && imported_) {
+    std::ignore = log(*record);  // Without room, it is tried again.
   }
+  archive_.follow(active_accounts_.accounts());
 }
 
 }  // namespace strake::server

@@ -7,6 +7,7 @@
 #include "accounts/account_request.hpp"
 #include "base/mutex.hpp"
 #include "runtime/accounts/active_accounts.hpp"
+#include "runtime/archive/archive_steward.hpp"
 #include "runtime/connections/service_host.hpp"
 #include "runtime/health/server_health.hpp"
 
@@ -14,14 +15,14 @@ namespace strake::server {
 
 // Carries out the requests of `strake user` in turn, on a thread of its own: it has the core log
 // each change, and waits until that is durable. In between it watches the file of keys for damage,
-// which would stop the next start, and the link to the archive.
+// which would stop the next start, and logs an archive that a start has named.
 class AccountService {
  public:
   using Reply = std::function<void(CommandReply)>;
 
   // `accounts` are the store's or, if it had no room to import them, those that it should have.
   AccountService(const Folder& folder, const Store& store, Accounts accounts, ServiceHost& host,
-                 ServerHealth& server_health, Alarm& alarm);
+                 ServerHealth& server_health, ArchiveSteward archive, Alarm& alarm);
   AccountService(const AccountService&) = delete;
   AccountService& operator=(const AccountService&) = delete;
   ~AccountService();
@@ -44,11 +45,12 @@ class AccountService {
   bool import_accounts();
   [[nodiscard]] bool log(const AccountRecord& record);
   void check_keys();
-  void check_link();
+  void tend_archive();
 
   const Folder& folder_;
   ServiceHost& host_;
   ServerHealth& server_health_;
+  ArchiveSteward archive_;
   ActiveAccounts active_accounts_;
   bool imported_;
   std::set<std::string> revoked_salts_;  // So that an add which is sent twice revives none.

@@ -1,6 +1,7 @@
 #include "runtime/archive/archive_gate.hpp"
 
 #include <spdlog/spdlog.h>
+#include <strake/errors.hpp>
 
 #include "base/check.hpp"
 
@@ -64,6 +65,22 @@ void ArchiveGate::close() {
   clock_.wake_all();
 }
 
+void ArchiveGate::insist() {
+  const MutexLock lock(mutex_);
+  insists_ = true;
+}
+
+void ArchiveGate::give_up() {
+  const MutexLock lock(mutex_);
+  given_up_ = true;
+  clock_.wake_all();
+}
+
+bool ArchiveGate::keeps_up() {
+  const MutexLock lock(mutex_);
+  return !stuck_ && !behind_;
+}
+
 void ArchiveGate::on_news() {
   {
     const MutexLock lock(mutex_);
@@ -82,6 +99,7 @@ void ArchiveGate::on_force_ended() {
 void ArchiveGate::let_through(CommitNumber commit) {
   MutexLock lock(mutex_);
   if ((!open_ && !marker_) || commit <= std::max(let_through_, marked_)) return;
+  if (insists_) return await(lock, commit);
   const Time now = clock_.now();
   const Time deadline = (now - wait_ended_ < straight_after ? wait_began_ : now) + longest_wait;
   if (open_) {
@@ -95,6 +113,18 @@ void ArchiveGate::let_through(CommitNumber commit) {
   // One that the archive cannot have is enough to tell a restore. None waits for a slow disk.
   const bool waits = std::exchange(marked_, commit) <= attempted_ && !archived_;
   mark(lock, {.commit = commit}, waits ? deadline - wait_ended_ : Duration());
+}
+
+void ArchiveGate::await(std::unique_lock<std::mutex>& lock, CommitNumber commit) {
+  wait(lock, commit, now() + longest_wait);
+  while (archived_ < commit) {
+    if (given_up_) {
+      throw Unavailable(
+          "stopped with commits that the archive lacks. They were never confirmed, and the next "
+          "start keeps them");
+    }
+    clock_.sleep(lock, now() + longest_silence);
+  }
 }
 
 // Says whether it may go on.

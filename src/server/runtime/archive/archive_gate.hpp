@@ -36,11 +36,14 @@ class ArchiveGate final : public storage::LogTail::Listener {
 
   void on_news() override;
   void on_force_ended() override;
+  [[nodiscard]] bool keeps_up() override;
   // Returns once the archive has `commit`, or is reported to be behind. With no archive, at once.
   void let_through(CommitNumber commit);
   // Likewise for the change to the accounts that has this revision. Says why the archive lacks it.
   [[nodiscard]] std::optional<std::string> let_change_through(std::uint64_t revision);
   [[nodiscard]] bool is_open();
+  // The archive's identity, once that has accepted the database. Until then zero.
+  [[nodiscard]] std::uint64_t reached() const { return reached_; }
   // Whether it has failed, or has not been heard from for long.
   [[nodiscard]] bool is_stuck();
   // Gives the archiver a moment to begin a file, so that the backup needs none that is older.
@@ -56,6 +59,10 @@ class ArchiveGate final : public storage::LogTail::Listener {
   // were recovered.
   void open(CommitNumber recovered, std::uint64_t revision, bool clients_wait = false);
   void close();
+  // From now on let_through() waits for as long as the archive lacks the commit. After give_up() it
+  // throws Unavailable instead, so that the commit is never confirmed.
+  void insist();
+  void give_up();
 
   // The rest is for the archiver. This waits for `rest` to pass, a backup, close() or, if it is
   // `eager`, a commit or a change. Says whether to go on.
@@ -67,6 +74,7 @@ class ArchiveGate final : public storage::LogTail::Listener {
   // The commit of the newest backup that it has not taken note of.
   [[nodiscard]] std::optional<CommitNumber> backup();
   void on_backup_noted(CommitNumber commit);
+  void on_reached(std::uint64_t identity) { reached_ = identity; }
   // The archive may come to have this commit, even if its write fails.
   void on_attempt(CommitNumber through);
   // The archive has all the log up to `through` and `revision`. `quick` says that it could keep
@@ -90,6 +98,7 @@ class ArchiveGate final : public storage::LogTail::Listener {
       STRAKE_REQUIRES(mutex_);
   void wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline)
       STRAKE_REQUIRES(mutex_);
+  void await(std::unique_lock<std::mutex>& lock, CommitNumber commit) STRAKE_REQUIRES(mutex_);
   [[nodiscard]] bool wait_for_change(std::unique_lock<std::mutex>& lock, std::uint64_t revision,
                                      Time deadline) STRAKE_REQUIRES(mutex_);
   // It lets the lock go for good.
@@ -99,9 +108,12 @@ class ArchiveGate final : public storage::LogTail::Listener {
 
   Clock real_clock_;
   Clock& clock_;
+  std::atomic<std::uint64_t> reached_ = 0;
   Mutex mutex_;
   bool open_ STRAKE_GUARDED_BY(mutex_) = false;
   bool closed_ STRAKE_GUARDED_BY(mutex_) = false;
+  bool insists_ STRAKE_GUARDED_BY(mutex_) = false;
+  bool given_up_ STRAKE_GUARDED_BY(mutex_) = false;
   bool news_ STRAKE_GUARDED_BY(mutex_) = false;
   bool holding_ STRAKE_GUARDED_BY(mutex_) = true;  // Whether commits wait.
   CommitNumber wanted_ STRAKE_GUARDED_BY(mutex_) = 0;

@@ -4,28 +4,13 @@
 
 #include <fmt/core.h>
 
-#include "archive/link.hpp"
-#include "archive/state.hpp"
 #include "base/mutex.hpp"
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "net/threads.hpp"
-#include "runtime/archive/archive_hooks.hpp"
 #include "store/recovery/ownership.hpp"
 
 namespace strake::server {
-namespace {
-
-// A member may have yet to copy the database, or to repair it.
-std::optional<Accounts> accounts_if_any(const Folder& folder) {
-  try {
-    return folder.accounts();
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
-
-}  // namespace
 
 void refuse_old_disk(const std::filesystem::path& database, const std::filesystem::path& archive,
                      const ForeignArchive& proof) {
@@ -49,9 +34,9 @@ void refuse_superseded(const Folder& folder, const Superseded& proof) {
 // Owns all that it uses but the alarm, so that one which hangs can outlive the server.
 class ArchiveWatch::Rounds {
  public:
-  Rounds(std::filesystem::path archive, bool named, Folder folder, Pedigree pedigree, Alarm& alarm)
-      : archive_(std::move(archive)),
-        named_(named),
+  Rounds(std::shared_ptr<const ArchiveChoice> choice, Folder folder, Pedigree pedigree,
+         Alarm& alarm)
+      : choice_(std::move(choice)),
         folder_(std::move(folder)),
         pedigree_(std::move(pedigree)),
         alarm_(&alarm) {}
@@ -108,9 +93,10 @@ class ArchiveWatch::Rounds {
   }
 
   void look() {
-    const Directory archive(archive_);
+    const auto place = choice_->place();
+    if (!place) return attendance_.reset();
+    const Directory archive = open_archive(*place);
     const std::string name = history_folder_name(pedigree_.history);
-    if (!named_ && !archive.contains(name)) return;  // It has never been served there.
     take_archive_over(archive, pedigree_);
     const auto own = archive.find_child(name);
     if (!own || (attendance_ && attendance_->is_at(*own))) return;
@@ -118,8 +104,7 @@ class ArchiveWatch::Rounds {
     require_live(archive, pedigree_);  // It may have waited for a takeover.
   }
 
-  const std::filesystem::path archive_;
-  const bool named_;
+  const std::shared_ptr<const ArchiveChoice> choice_;
   const Folder folder_;
   const Pedigree pedigree_;
   std::optional<PrivateFile> attendance_;
@@ -130,24 +115,18 @@ class ArchiveWatch::Rounds {
   bool looking_ STRAKE_GUARDED_BY(mutex_) = true;
 };
 
-ArchiveWatch::ArchiveWatch(const std::optional<std::filesystem::path>& named, const Folder& folder,
+ArchiveWatch::ArchiveWatch(std::shared_ptr<const ArchiveChoice> choice, const Folder& folder,
                            std::uint64_t history, Alarm& alarm,
-                           const std::optional<Accounts>& accounts) {
-  if (named) note_archive(folder, *named, history);
-  const std::filesystem::path archive =
-      named ? std::filesystem::absolute(*named) : read_link(folder.directory()).archive;
-  if (!archive.empty()) {
-    rounds_ = std::make_shared<Rounds>(
-        archive, named.has_value(), folder,
-        pedigree_of(folder.directory(), history, accounts ? accounts : accounts_if_any(folder)),
-        alarm);
-    thread_ = net::start_thread("strake-attend", [rounds = rounds_] { rounds->run(); });
-    rounds_->await_rest();
-  }
+                           const std::optional<Accounts>& accounts)
+    : rounds_(std::make_shared<Rounds>(
+          std::move(choice), folder,
+          pedigree_of(folder.directory(), history, accounts ? accounts : accounts_if_any(folder)),
+          alarm)),
+      thread_(net::start_thread("strake-attend", [rounds = rounds_] { rounds->run(); })) {
+  rounds_->await_rest();
 }
 
 ArchiveWatch::~ArchiveWatch() {
-  if (!rounds_) return;
   rounds_->end();
   if (!rounds_->await_rest()) thread_.detach();
 }

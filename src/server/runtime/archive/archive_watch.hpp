@@ -5,6 +5,7 @@
 #include "archive/timeline.hpp"
 #include "base/alarm.hpp"
 #include "folder/folder.hpp"
+#include "runtime/archive/archive_choice.hpp"
 
 namespace strake::server {
 
@@ -20,8 +21,8 @@ namespace strake::server {
 // delays its beginning and its end only for a moment.
 class ArchiveWatch {
  public:
-  // With none `named`, it is the folder's archive, if any. It reads the `accounts` if need be.
-  ArchiveWatch(const std::optional<std::filesystem::path>& named, const Folder& folder,
+  // It reads the `accounts` if need be.
+  ArchiveWatch(std::shared_ptr<const ArchiveChoice> choice, const Folder& folder,
                std::uint64_t history, Alarm& alarm,
                const std::optional<Accounts>& accounts = std::nullopt);
   ArchiveWatch(const ArchiveWatch&) = delete;

@@ -3,12 +3,14 @@
 #include <limits>
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <strake/errors.hpp>
 
 #include "archive/link.hpp"
 #include "base/priority.hpp"
 #include "folder/generation.hpp"
-#include "net/threads.hpp"
+#include "net/crypto.hpp"
+#include "net/errand.hpp"
 #include "runtime/archive/archive_watch.hpp"
 #include "store/replica/replica.hpp"
 
@@ -107,6 +109,7 @@ void Archiver::catch_up(bool last) {
     if (setup_.tail_bytes > 0 && !more) writer_->use_tail(setup_.tail_bytes);
     const bool surveying = began >= survey_due_;
     if (surveying) survey();
+    gate_.on_reached(place_.identity);
     gate_.on_archived(*writer_->through(), writer_->revision(),
                       !more && gate_.now() - began < quick_write);
     writer_->tidy(/*all=*/surveying, setup_.slow_work);
@@ -116,7 +119,7 @@ void Archiver::catch_up(bool last) {
 }
 
 void Archiver::halt(const ForeignArchive& proof) {
-  alarm_.guard([&] { refuse_old_disk(setup_.database.path(), setup_.archive, proof); });
+  alarm_.guard([&] { refuse_old_disk(setup_.database.path(), place_.path, proof); });
   writer_.reset();
   gate_.close();
   gate_.on_failure(proof.what());  // Last, since it lets a start go on to look at the alarm.
@@ -128,7 +131,7 @@ void Archiver::note_backup(CommitNumber commit) {
   const bool first = std::exchange(state_->lacks_backup, false);  // It may precede the first file.
   state_->needed_from = first ? commit : std::max(state_->needed_from.value_or(0), commit);
   shows_no_backup_ = false;
-  if (found_empty_) state_->place.reset();
+  if (found_empty_) state_->identity.reset();
   std::ignore = try_to_save();  // The next survey tries again, and reports.
   survey_due_ = {};
 }
@@ -145,7 +148,7 @@ void Archiver::load_state() {
   }
   if (!unrecorded) return;
   // A server of 0.1 may have given this folder files, up to any commit.
-  state_->place = ArchiveState::place_of(setup_.archive);
+  state_->identity = place_.identity;
   state_->newest_file = recovered;
   std::ignore = try_to_save();
 }
@@ -161,7 +164,7 @@ bool Archiver::try_to_load_state() {
 void Archiver::open() {
   const bool loaded = try_to_load_state();  // Its failure must not hide an old disk.
   const std::string name = history_folder_name(source_.history);
-  const auto found = Directory::find(setup_.archive / name);
+  const auto found = Directory::find(place_.path / name);
   if (found) {
     require_confirmed_commits(*found, source_.history, source_.epochs);
     require_confirmed_accounts(*found, newest_accounts_);
@@ -171,11 +174,10 @@ void Archiver::open() {
   if (!loaded) load_state();
   if (found && !survey_) make_up_for_earlier_releases(*found);
   noted_file_.reset();
+  found_empty_ = false;
   source_.newest_file = state_->newest_file;
-  require_its_files(found);
-  // Not the folders above, whose absence may mean that a disk is not mounted.
-  if (fs::create_directory(setup_.archive)) Directory(setup_.archive / "..").force();
-  const Directory archive(setup_.archive);
+  const Directory archive = reach_archive();
+  require_its_files(archive);
   const auto answer_tenures = setup_.serves ? take_archive_over : require_live;
   answer_tenures(archive, pedigree_);
   const Directory folder = archive.make_child(name);
@@ -183,7 +185,7 @@ void Archiver::open() {
   writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
                   /*for_backup=*/gate_.announced() > afresh_for_);
   survey_.emplace(folder, source_.history);
-  if (state_->place != ArchiveState::place_of(setup_.archive)) survey_->force_all();
+  if (read_link(setup_.database).archive != place_.path) survey_->force_all();
   if (!state_->needed_from) need_all_of(folder);
   survey_due_ = {};
 }
@@ -194,7 +196,7 @@ void Archiver::need_all_of(const Directory& folder) {
   if (const auto files = archived_files(folder); !files.empty()) {
     state_->needed_from =
         start_of(files.front(), header_of(folder, source_.history, files.front()));
-  } else if (state_->place && !is_fresh) {
+  } else if (state_->identity && !is_fresh) {
     state_->needed_from = 0;  // Its files are elsewhere, and nothing says where they began.
     std::ignore = try_to_save();
   }
@@ -206,16 +208,27 @@ void Archiver::make_up_for_earlier_releases(const Directory& folder) {
   shows_no_backup_ = from && shows_no_backup(folder, source_.history, *from);
 }
 
-// A backup may be a scheduled one, so it does not show that the disk is mounted. The folder does.
-void Archiver::require_its_files(const std::optional<Directory>& folder) {
-  found_empty_ = false;
-  if (!is_known_place(setup_.database, *state_, setup_.archive)) return;
-  require_mounted(setup_.database, setup_.archive, source_.history, state_->has_had_files());
-  found_empty_ = state_->has_had_files() && (!folder || archived_files(*folder).empty());
+Directory Archiver::reach_archive() {
+  // Not the folders above, whose absence may mean that a disk is not mounted.
+  if (place_.is_new() && fs::create_directory(place_.path)) Directory(place_.path / "..").force();
+  Directory archive = open_archive(place_);
+  if (place_.identity != 0) return archive;
+  const std::uint64_t identity = claim_identity(archive, setup_.random);
+  if (!place_.is_new() && state_->identity) state_->identity = identity;
+  place_ = {place_.path, identity, place_.path};
+  return archive;
+}
+
+// A backup may be a scheduled one, so it does not show that the files are gone for good.
+void Archiver::require_its_files(const Directory& archive) {
+  if (!state_->has_had_files() || state_->identity != place_.identity) return;
+  require_history(archive, source_.history);
+  found_empty_ =
+      archived_files(Directory(place_.path / history_folder_name(source_.history))).empty();
   if (!found_empty_) return;
   throw Error(fmt::format(
       "{} no longer has its files. Put them back, or take a new backup to begin it afresh",
-      setup_.archive.string()));
+      place_.path.string()));
 }
 
 // A predecessor that is healthy leaves in a moment, which saves copying its files.
@@ -267,13 +280,14 @@ void Archiver::write(const LogExcerpt& excerpt) {
   const auto file = writer_->current_file();
   if (file && !noted_file_) passed_.renew();
   if (std::exchange(noted_file_, file) == file) return;
-  state_->place = ArchiveState::place_of(setup_.archive);
+  state_->identity = place_.identity;
   state_->newest_file = file;
   if (!state_->needed_from) state_->needed_from = excerpt.after;
   survey_due_ = {};
 }
 
 void Archiver::survey() {
+  std::ignore = open_archive(place_);
   passed_.look(writer_->folder(), source_.history, source_.epochs, newest_accounts_);
   std::optional<std::string> problem = try_to_save();
   try {
@@ -307,9 +321,8 @@ std::optional<std::string> Archiver::try_to_save() {
   try {
     if (state_ != saved_) state_->write(setup_.database);
     saved_ = state_;
-    if (!linked_ && writer_ && writer_->current_file()) {  // It has accepted this database.
-      link_archive(setup_.database, setup_.archive / history_folder_name(source_.history));
-      linked_ = true;
+    if (writer_ && writer_->current_file()) {  // It has accepted this database.
+      link_archive(setup_.database, place_.path / history_folder_name(source_.history));
     }
     return std::nullopt;
   } catch (const Error& error) {
@@ -317,12 +330,13 @@ std::optional<std::string> Archiver::try_to_save() {
   }
 }
 
-ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder,
+ArchiverThread::ArchiverThread(const ArchivePlace& archive, const Folder& folder,
                                const RevocableRef<Store>& store, ArchiveGate& gate, Alarm& alarm,
                                Use use)
     : archiver_(
-          {.archive = fs::absolute(archive),
+          {.archive = archive,
            .database = folder.directory(),
+           .random = net::random_number(),
            .is_inherited = [&folder] { return folder.is_inherited(); },
            .tail_bytes = use == Use::catching_up ? 0 : ArchiveTail::usual_bytes,
            .reign = use == Use::succeeding ? std::optional(store->replica().log().progress().term)
@@ -335,5 +349,49 @@ ArchiverThread::ArchiverThread(const fs::path& archive, const Folder& folder,
       })) {
   archiver_.open_gate();
 }
+
+struct Archiving::Parts {
+  Parts(const ArchivePlace& archive, Folder database, Store& lent,
+        std::shared_ptr<ArchiveGate> kept, ArchiverThread::Use use, OnProof& listener)
+      : store(lent),
+        on_proof(listener),
+        folder(std::move(database)),
+        gate(std::move(kept)),
+        archiver(archive, folder, store, *gate, alarm, use) {}
+
+  void report_proof() noexcept {
+    try {
+      on_proof->operator()(alarm);
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): it has been left behind.
+    }
+  }
+
+  const RevocableRef<Store> store;
+  const RevocableRef<OnProof> on_proof;
+  const Folder folder;
+  const std::shared_ptr<ArchiveGate> gate;
+  Alarm alarm{[this] { report_proof(); }};
+  ArchiverThread archiver;
+};
+
+Archiving::Archiving(const ArchivePlace& archive, const Folder& folder, Store& store,
+                     std::shared_ptr<ArchiveGate> gate, ArchiverThread::Use use, OnProof on_proof)
+    : on_proof_(std::move(on_proof)),
+      parts_(std::make_shared<Parts>(archive, folder, store, std::move(gate), use, on_proof_)) {}
+
+// NOLINTNEXTLINE(bugprone-exception-escape): failing here is a crash, which recovery handles.
+Archiving::~Archiving() {
+  if (!patience_) return;
+  const RevocableRef<Store> lent = parts_->store;
+  parts_->on_proof.take_back();
+  parts_->archiver.finish();
+  const auto last_owner = std::make_shared<std::shared_ptr<Parts>>(std::move(parts_));
+  const net::Errand<> leaving("strake-archive", [last_owner] { last_owner->reset(); });
+  if (!leaving.ends_within(*patience_))
+    spdlog::warn("the archive does not answer, so it is left without the last commits");
+  lent.take_back();
+}
+
+bool Archiving::has_halted() const { return parts_->alarm.sounded(); }
 
 }  // namespace strake::server

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "archive/fence.hpp"
+#include "archive/identity.hpp"
 #include "archive/passed_files.hpp"
 #include "archive/scrub.hpp"
 #include "archive/state.hpp"
@@ -21,8 +22,9 @@ namespace strake::server {
 class Archiver {
  public:
   struct Setup {
-    std::filesystem::path archive;  // Absolute.
+    ArchivePlace archive;
     Directory database;
+    std::uint64_t random = 0;  // The identity of an archive that has none.
     // Whether release 0.1 has served it.
     std::function<bool()> is_inherited = [] { return false; };
     std::uint64_t file_bytes = 256 << 20;
@@ -52,7 +54,8 @@ class Archiver {
   [[nodiscard]] Directory take_over(const Directory& folder);
   void make_up_for_earlier_releases(const Directory& folder);
   void need_all_of(const Directory& folder);
-  void require_its_files(const std::optional<Directory>& folder);
+  [[nodiscard]] Directory reach_archive();
+  void require_its_files(const Directory& archive);
   [[nodiscard]] LogExcerpt read_log();
   void await_log();
   void write(const LogExcerpt& excerpt);
@@ -64,6 +67,7 @@ class Archiver {
   ArchiveGate& gate_;
   Alarm& alarm_;
 
+  ArchivePlace place_ = setup_.archive;  // With the identity, once it has been reached.
   ArchiveSource source_;
   const Pedigree pedigree_;
   AccountsMark newest_accounts_;  // The last that were recovered, or read from the log since.
@@ -71,7 +75,6 @@ class Archiver {
   std::optional<ArchiveState> state_;
   std::optional<ArchiveState> saved_;
   bool starting_ = true;
-  bool linked_ = false;
   bool shows_no_backup_ = false;
   bool found_empty_ = false;  // Where it had files.
 
@@ -92,9 +95,8 @@ class ArchiverThread {
   // A cluster's primary is `succeeding` another.
   enum class Use : std::uint8_t { serving, succeeding, catching_up };
 
-  ArchiverThread(const std::filesystem::path& archive, const Folder& folder,
-                 const RevocableRef<Store>& store, ArchiveGate& gate, Alarm& alarm,
-                 Use use = Use::serving);
+  ArchiverThread(const ArchivePlace& archive, const Folder& folder,
+                 const RevocableRef<Store>& store, ArchiveGate& gate, Alarm& alarm, Use use);
   ArchiverThread(const ArchiverThread&) = delete;
   ArchiverThread& operator=(const ArchiverThread&) = delete;
   ~ArchiverThread() { finish(); }
@@ -107,6 +109,33 @@ class ArchiverThread {
   Archiver archiver_;
   bool finishing_ = false;
   std::jthread thread_;
+};
+
+// A server's archiver, which owns or can lose all that it uses. So one that hangs can be left
+// behind.
+class Archiving {
+ public:
+  // Is given the alarm that has sounded, on the archiver's thread.
+  using OnProof = std::function<void(const Alarm&)>;
+
+  Archiving(const ArchivePlace& archive, const Folder& folder, Store& store,
+            std::shared_ptr<ArchiveGate> gate, ArchiverThread::Use use, OnProof on_proof);
+  Archiving(const Archiving&) = delete;
+  Archiving& operator=(const Archiving&) = delete;
+  // Waits for the last commits to be copied.
+  // NOLINTNEXTLINE(bugprone-exception-escape): failing here is a crash, which recovery handles.
+  ~Archiving();
+
+  [[nodiscard]] bool has_halted() const;
+  // From now on, that waits no longer than this.
+  void limit_wait(Duration patience) { patience_ = patience; }
+
+ private:
+  struct Parts;
+
+  OnProof on_proof_;
+  std::shared_ptr<Parts> parts_;
+  std::optional<Duration> patience_;
 };
 
 }  // namespace strake::server

@@ -1,69 +1,132 @@
 #include "runtime/cluster/archive_lookout.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "archive/link.hpp"
 #include "archive/timeline.hpp"
-#include "net/threads.hpp"
+#include "cluster/peers.hpp"
+#include "folder/errors.hpp"
+#include "runtime/archive/archive_reading.hpp"
+#include "runtime/cluster/overview.hpp"
 
 namespace strake::server {
 namespace {
 
 constexpr Duration between_archive_looks = std::chrono::milliseconds(500);
 constexpr Duration slow_archive_look = std::chrono::seconds(5);
-constexpr Duration usual_archive_look = std::chrono::milliseconds(300);
+
+void try_to_link(const Folder& folder, const Directory& archive, std::uint64_t history) {
+  const std::string name = history_folder_name(history);
+  try {
+    if (archive.find_child(name)) link_archive(folder.directory(), archive.path() / name);
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): commands then go by the log.
+  }
+}
 
 }  // namespace
 
-std::optional<std::string> lack_shown_by_archive(const std::optional<std::filesystem::path>& named,
-                                                 const Folder& folder, std::uint64_t history,
-                                                 LogOutline log) {
+ArchiveLookout::Sighting ArchiveLookout::look(const ArchivePlace& place, const Folder& folder,
+                                              std::uint64_t history,
+                                              std::optional<LogOutline> log) {
   try {
-    const auto archive = named ? *named : read_link(folder.directory()).archive;
-    if (archive.empty()) return std::nullopt;
-    // As if it were to begin an epoch now.
-    log.epochs.push_back({std::numeric_limits<std::uint64_t>::max(), log.commit});
-    require_known_end(Directory(archive / history_folder_name(history)), history, log.epochs,
-                      mark_of(log.accounts));
-  } catch (const ForeignArchive& proof) {
-    return proof.what();
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a primary reports it.
+    require_no_other_archive(place, folder);
+    if (!log && place.is_new()) return {};
+    const Verdict verdict = log ? Verdict::level : Verdict::none;
+    const auto archive =
+        log ? read_archive(place, FolderOutline::of(folder, history, *std::move(log)))
+            : open_archive(place);
+    if (archive && !place.is_new()) try_to_link(folder, *archive, history);
+    return {.verdict = verdict};
+  } catch (const ForeignArchive&) {
+    return {.verdict = Verdict::ahead};
+  } catch (const WrongFolder& refusal) {
+    return {.lack = refusal.what(), .refusal = std::current_exception()};
+  } catch (const std::exception& error) {
+    return {error.what()};
   }
-  return std::nullopt;
 }
 
-ArchiveLookout::~ArchiveLookout() {
-  if (verdict_.valid() && verdict_.wait_for(usual_archive_look) != std::future_status::ready)
-    thread_.detach();
+void ArchiveLookout::advance(const cluster::Status& status, const cluster::Address& self,
+                             const std::function<std::optional<LogOutline>()>& outline, Time now) {
+  const auto primary = serving_primary(status);
+  has_seen_service_ |= primary.has_value();
+  const bool log_rests = !primary && has_open_store(status.role);
+  if (!log_rests) {
+    judges_ = has_judged_ = false;
+    verdict_ = Verdict::none;
+  }
+  {
+    const MutexLock lock(mutex_);
+    is_primary_ = primary == self;
+  }
+  const auto place = choice_->place();
+  if (!place || place->path != sought_.path || place->identity != sought_.identity) {
+    look_.reset();
+    verdict_ = Verdict::none;
+    began_ = Time::min();
+    set_lack(std::nullopt);
+  }
+  if (!place) return;
+
+  if (look_ && look_->ends_within({})) {
+    const auto own = std::ranges::find(status.members, self, &cluster::MemberStatus::address);
+    take(look_->result(), status.members.size() == 1 || (primary && own != status.members.end() &&
+                                                         own->in_sync && own->lag_bytes == 0));
+    look_.reset();
+  }
+  if (look_) {
+    if (now > began_ + slow_archive_look) set_lack(place->path.string() + " has not answered");
+  } else if (now >= began_ + between_archive_looks || (log_rests && !judges_)) {
+    auto log = log_rests ? outline() : std::nullopt;
+    if (log_rests && !log && now < began_ + between_archive_looks) return;
+    judges_ = log.has_value();
+    sought_ = *place;
+    began_ = now;
+    look_.emplace("strake-lookout",
+                  std::bind_front(look, *place, folder_, choice_->history(), std::move(log)));
+  }
 }
 
-bool ArchiveLookout::is_due(Time now) const {
-  return !verdict_.valid() && (!counts_ || now >= began_ + between_archive_looks);
+// A log that is behind may name an archive that the cluster has since left.
+void ArchiveLookout::take(const Sighting& sighting, bool log_is_current) {
+  if (sighting.refusal && log_is_current) std::rethrow_exception(sighting.refusal);
+  set_lack(sighting.lack);
+  has_judged_ = judges_;
+  if (judges_) verdict_ = sighting.verdict;
 }
 
-void ArchiveLookout::begin(const std::optional<std::filesystem::path>& named, const Folder& folder,
-                           std::uint64_t history, LogOutline log, Time now) {
-  const auto task =
-      std::make_shared<std::packaged_task<bool()>>([named, folder, history, log = std::move(log)] {
-        return lack_shown_by_archive(named, folder, history, log).has_value();
-      });
-  auto verdict = task->get_future();
-  thread_ = net::start_thread("strake-lookout", [task] { (*task)(); });
-  verdict_ = std::move(verdict);
-  began_ = now;
-  counts_ = true;
+void ArchiveLookout::set_lack(std::optional<std::string> lack) {
+  lacks_ = lack.has_value();
+  const MutexLock lock(mutex_);
+  if (lack && lack != lack_) spdlog::error("the archive is out of reach: {}", *lack);
+  lack_ = std::move(lack);
 }
 
-std::optional<bool> ArchiveLookout::take_verdict() {
-  if (!verdict_.valid() || verdict_.wait_for(Duration()) != std::future_status::ready)
-    return std::nullopt;
-  const bool lacks = verdict_.get();
-  has_judged_ = counts_;
-  return counts_ ? std::optional(lacks) : std::nullopt;
+cluster::ArchiveWait ArchiveLookout::wait() const {
+  if (has_seen_service_ || skipped_ || verdict_ == Verdict::level)
+    return cluster::ArchiveWait::over;
+  return choice_->place() ? cluster::ArchiveWait::pending : cluster::ArchiveWait::none;
 }
-
-void ArchiveLookout::forget() { counts_ = has_judged_ = false; }
 
 bool ArchiveLookout::is_awaited(Time now) const {
-  return !has_judged_ && verdict_.valid() && now < began_ + slow_archive_look;
+  return !has_judged_ && look_ && now < began_ + slow_archive_look;
+}
+
+void ArchiveLookout::look_for_skip() { skipped_ = is_archive_skipped(folder_.directory()); }
+
+void ArchiveLookout::add_problems_to(std::vector<std::string>& problems) const {
+  const auto place = choice_->place();
+  const auto problem = choice_->problem();
+  const MutexLock lock(mutex_);
+  if (is_primary_) return;
+  if (lack_) problems.push_back("the archive is out of reach: " + *lack_);
+  if (problem) problems.push_back(*problem);
+  if (place && place->is_new()) {
+    problems.push_back(fmt::format(
+        "the setting `archive` names {0}, but the cluster has no archive until this member is the "
+        "primary, or `strake archive set DIR {0}` is run",
+        place->path.string()));
+  }
 }
 
 }  // namespace strake::server

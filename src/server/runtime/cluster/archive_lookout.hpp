@@ -1,42 +1,62 @@
 #pragma once
-#include <future>
-#include <thread>
-
-#include "folder/folder.hpp"
+#include "cluster/messages.hpp"
+#include "cluster/status.hpp"
+#include "net/errand.hpp"
+#include "runtime/archive/archive_choice.hpp"
 #include "store/replica/log_outline.hpp"
 
 namespace strake::server {
 
-// Says what the archive has that this member's log lacks, if anything. It is the folder's archive
-// unless one is `named`. What cannot be read proves nothing.
-[[nodiscard]] std::optional<std::string> lack_shown_by_archive(
-    const std::optional<std::filesystem::path>& named, const Folder& folder, std::uint64_t history,
-    LogOutline log);
-
-// Asks that on a thread of its own, which is left behind if the archive hangs.
+// Looks for a member's archive twice a second, on a thread that is left behind if the archive
+// hangs. While nobody serves, it also judges the member's log by it. For the member's thread.
 class ArchiveLookout {
  public:
-  ArchiveLookout() = default;
-  ArchiveLookout(const ArchiveLookout&) = delete;
-  ArchiveLookout& operator=(const ArchiveLookout&) = delete;
-  ~ArchiveLookout();
+  ArchiveLookout(std::shared_ptr<const ArchiveChoice> choice, const Folder& folder)
+      : choice_(std::move(choice)), folder_(folder) {}
 
-  [[nodiscard]] bool is_due(Time now) const;
-  void begin(const std::optional<std::filesystem::path>& named, const Folder& folder,
-             std::uint64_t history, LogOutline log, Time now);
-  // Once, when a look has ended: whether the log lacks something.
-  [[nodiscard]] std::optional<bool> take_verdict();
-  // The log may have changed, so no earlier look counts.
-  void forget();
+  // Throws WrongFolder if the member names another archive than the one that the cluster has.
+  void advance(const cluster::Status& status, const cluster::Address& self,
+               const std::function<std::optional<LogOutline>()>& outline, Time now);
+
+  // These three are as in cluster::Report.
+  [[nodiscard]] bool is_ahead() const { return verdict_ == Verdict::ahead; }
+  [[nodiscard]] bool lacks_archive() const { return lacks_; }
+  [[nodiscard]] cluster::ArchiveWait wait() const;
   // Whether a verdict is still worth waiting for.
   [[nodiscard]] bool is_awaited(Time now) const;
 
+  // These two are for any thread. The first reads the member's folder.
+  void look_for_skip();
+  void add_problems_to(std::vector<std::string>& problems) const;
+
  private:
-  std::future<bool> verdict_;
-  std::jthread thread_;
+  enum class Verdict : std::uint8_t { none, level, ahead };
+  struct Sighting {
+    std::optional<std::string> lack;
+    Verdict verdict = Verdict::none;
+    std::exception_ptr refusal;
+  };
+
+  static Sighting look(const ArchivePlace& place, const Folder& folder, std::uint64_t history,
+                       std::optional<LogOutline> log);
+  void take(const Sighting& sighting, bool log_is_current);
+  void set_lack(std::optional<std::string> lack);
+
+  const std::shared_ptr<const ArchiveChoice> choice_;
+  const Folder& folder_;
+  std::optional<net::Errand<Sighting>> look_;
+  ArchivePlace sought_;
   Time began_ = Time::min();
-  bool counts_ = false;
+  bool judges_ = false;  // That look was given the log, which has not grown since.
   bool has_judged_ = false;
+  Verdict verdict_ = Verdict::none;
+  bool lacks_ = false;
+  bool has_seen_service_ = false;
+  std::atomic<bool> skipped_ = false;
+
+  mutable Mutex mutex_;
+  std::optional<std::string> lack_ STRAKE_GUARDED_BY(mutex_);
+  bool is_primary_ STRAKE_GUARDED_BY(mutex_) = false;  // Its archiver then says all that.
 };
 
 }  // namespace strake::server

@@ -10,7 +10,7 @@ namespace strake::server {
 
 void MemberHost::attend(const Greeting& greeting, const MemberPort::Reply& reply) {
   Overview overview{.name = self_.name, .own_problems = store_.problems()};
-  note_lack_of_archive(overview.own_problems);
+  lookout_.add_problems_to(overview.own_problems);
   if (std::holds_alternative<AskBootstrap>(greeting.request)) {
     overview.bootstrap = Bootstrap::from(resources_.folder, file());
   }

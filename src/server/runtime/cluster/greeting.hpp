@@ -40,11 +40,6 @@ struct Idle {
   std::string ballast;  // Now and then, since a path with a wrong MTU carries only small packets.
 };
 
-// Where the sender was told to archive. A primary with no archive notes there what that lacks.
-struct ArchivePath {
-  std::string path;
-};
-
 // How a post of a later release is read. It counts as lost, as any may be.
 struct UnknownPost {
   static constexpr bool stands_in = true;
@@ -53,7 +48,7 @@ struct UnknownPost {
 
 // A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
 using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState, SentOn,
-                          ArchivePath, UnknownPost>;
+                          UnknownPost>;
 
 // The rest are from commands. Each gets one MembersReply. rights.hpp says who may give which.
 struct AskOverview {};
@@ -105,11 +100,9 @@ struct Bootstrap {
   Keys keys;
   MemberFile sender;
   Lineage lineage;
-  ArchiveBefore archive_before;
 
   [[nodiscard]] static Bootstrap from(const Folder& folder, const MemberFile& file) {
-    return {folder.keys(), file, lineage_of(folder.directory()),
-            ArchiveBefore::read(folder.directory())};
+    return {folder.keys(), file, lineage_of(folder.directory())};
   }
 };
 

@@ -10,7 +10,6 @@
 #include "folder/first_start.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
-#include "runtime/archive/archive_hooks.hpp"
 #include "runtime/cluster/overview.hpp"
 
 namespace strake::server {
@@ -26,7 +25,6 @@ constexpr Duration reach_counts_for = 1s;
 constexpr Duration longest_handover = 4s;
 constexpr Duration usual_takeover = 2s;
 constexpr Duration sharing_interval = 250ms;
-constexpr Duration archive_remembered_for = 60s;
 constexpr const char* unchecked_copy_file = "unchecked-copy";  // Empty.
 
 std::optional<CommitNumber> newest_commit_of(const cluster::Address& member,
@@ -93,6 +91,7 @@ void MemberHost::start(std::string metrics_address) {
   granted_elsewhere_until_ = LeaseClock::now() + first_start_outstanding(folder, file_);
   unchecked_copy_ = folder.contains(unchecked_copy_file);
   if (unchecked_copy_) member_->on_unchecked_copy();
+  member_->on_archive_sought(lookout_.wait(), /*lacks=*/false, LeaseClock::now());
   quiet_until_ = LeaseClock::now() + usual_takeover;
   set_members(file_.membership.members);
   set_timer();
@@ -152,17 +151,7 @@ void MemberHost::add_to(core::HostReport& report) {
   const MutexLock lock(mutex_);
   report.metrics_address = metrics_address_;
   std::ranges::move(problems_in(status_), std::back_inserter(report.problems));
-  note_lack_of_archive(report.problems);
-}
-
-void MemberHost::note_lack_of_archive(std::vector<std::string>& problems) const {
-  if (resources_.options.archive ||
-      LeaseClock::now() >= heard_of_archive_.load() + archive_remembered_for) {
-    return;
-  }
-  problems.push_back(self_.name +
-                     " has no archive, though another member has, so nothing is archived while it "
-                     "is the primary; give every member the same `archive`");
+  lookout_.add_problems_to(report.problems);
 }
 
 std::uint64_t MemberHost::random() { return net::random_number(); }
@@ -215,7 +204,7 @@ void MemberHost::open_store(AsMember how) {
   store_.open(how);
 }
 
-void MemberHost::start_serving() { store_.start_serving(others_archives_); }
+void MemberHost::start_serving() { store_.start_serving(); }
 
 void MemberHost::on_lost_commit(const std::string& reason) {
   post([this, reason](Time now) {
@@ -238,10 +227,7 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
     strays_.expect(*client, LeaseClock::now());
   } else if (const auto* idle = std::get_if<Idle>(&post)) {
     port_.confirm(from, idle->process);
-  } else if (const auto* archive = std::get_if<ArchivePath>(&post)) {
-    others_archives_[from] = archive->path;
   } else {
-    heard_of_archive_ = LeaseClock::now();
     background_jobs_.post(
         std::bind_front(&MemberHost::take_archive_state, this, from, std::get<ArchiveState>(post)));
   }
@@ -262,15 +248,11 @@ void MemberHost::take_archive_state(const cluster::Name& from, const ArchiveStat
 }
 
 void MemberHost::share_archive_state() {
-  if (const auto& archive = resources_.options.archive) {
-    std::error_code ignored;
-    const ArchivePath own{absolute(*archive, ignored)};
-    for (const auto& [name, heard] : heard_) port_.send(name, own);
-  }
   background_jobs_.post([this] {
     try {
-      // Even if it was started without, so that whoever serves reports the lack.
-      if (!resources_.options.archive && !surely_has_archive(resources_.folder)) return;
+      store_.follow_archive();
+      if (!resources_.archive->place()) return;
+      lookout_.look_for_skip();
       const auto state =
           ArchiveState::read(resources_.folder.directory(), file().membership.history);
       post([this, state](Time /*now*/) {
@@ -382,16 +364,17 @@ void MemberHost::use_first_start(const cluster::Status& status, Time now) {
   if (const auto refusal = member_->vouch(now)) spdlog::warn("{}", *refusal);
 }
 
-// Only while no log grows.
 void MemberHost::consult_archive(const cluster::Status& status, Time now) {
-  if (serving_primary(status) || !has_open_store(status.role)) {
-    lookout_.forget();
-    return member_->on_archive_read(false, now);
-  }
-  if (const auto lacks = lookout_.take_verdict()) member_->on_archive_read(*lacks, now);
-  if (auto log = lookout_.is_due(now) ? member_->outline() : std::nullopt) {
-    lookout_.begin(resources_.options.archive, resources_.folder, file().membership.history,
-                   *std::move(log), now);
+  lookout_.advance(status, self_, [this] { return member_->outline(); }, now);
+  member_->on_archive_read(lookout_.is_ahead(), now);
+  member_->on_archive_sought(lookout_.wait(), lookout_.lacks_archive(), now);
+  const auto could_archive = [](const cluster::MemberStatus& member) {
+    return member.in_sync && member.trouble == cluster::Trouble::none && !member.lacks_archive;
+  };
+  if (resources_.options.archive_required && lookout_.lacks_archive() &&
+      serving_primary(status) == self_) {
+    const auto heir = std::ranges::find_if(status.members, could_archive);
+    if (heir != status.members.end()) std::ignore = member_->switch_over(heir->address.name, now);
   }
 }
 

@@ -83,7 +83,6 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void log_obstacle(const cluster::Status& status, Time now);
   void share_archive_state();
   void share_client_sent_on();
-  void note_lack_of_archive(std::vector<std::string>& problems) const;
   void take_archive_state(const cluster::Name& from, const ArchiveState& state);
 
   // These are in witnessing.cpp. The first is for the listener's thread.
@@ -114,7 +113,6 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   MemberFile file_ STRAKE_GUARDED_BY(mutex_);
   // As of the last heartbeat.
   cluster::Status status_ STRAKE_GUARDED_BY(mutex_);
-  std::atomic<Time> heard_of_archive_ = Time::min();  // From a member that has one.
 
   net::asio::io_context context_{1};
   net::asio::steady_timer timer_{context_};
@@ -128,8 +126,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   std::optional<FirstStart> first_start_;  // Until its store has first been opened.
   std::map<cluster::Name, Heard> heard_;
   std::optional<std::string> lost_commit_;  // Found since the store was opened.
-  OthersArchives others_archives_;
-  ArchiveLookout lookout_;
+  ArchiveLookout lookout_{resources_.archive, resources_.folder};
   bool vouch_deferred_ = false;
   bool unchecked_copy_ = false;
   bool unreachable_ = false;

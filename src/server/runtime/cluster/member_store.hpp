@@ -1,6 +1,4 @@
 #pragma once
-#include <map>
-
 #include "runtime/accounts/account_service.hpp"
 #include "runtime/archive/archiver.hpp"
 #include "runtime/serve.hpp"
@@ -17,10 +15,8 @@ struct MemberResources {
   Workers& workers;
   Alarm& alarm;
   const Lineage lineage;  // The folder's.
+  std::shared_ptr<ArchiveChoice> archive;
 };
-
-// Where the other members were told to archive, by their names.
-using OthersArchives = std::map<std::string, std::filesystem::path>;
 
 // One opening of a member's store, with its threads. It begins as a standby's, and may come to be
 // served, once.
@@ -39,23 +35,26 @@ class MemberStore {
   void wake_writer() { flush_wanted_.raise(); }
   void wake_indexer() { threads_->wake_indexer(); }
 
-  void serve(PrimaryLease& primary_lease, const OthersArchives& others);
+  // Learns which archive the log names. A standby keeps log for that.
+  void follow_archive();
+  // `on_archive_changed` is called again and again once the log names another archive.
+  void serve(PrimaryLease& primary_lease, std::function<void()> on_archive_changed);
   // Both are null until then.
   [[nodiscard]] ServiceHost* service() const { return served_by_; }
   [[nodiscard]] AccountService* account_service() const { return account_service_.get(); }
   // Has the archiver copy the last commits, and leave the archive to the next primary. It waits
   // only for a moment, and then leaves the archiver behind.
-  void leave_archive();
+  void leave_archive() { archiving_.reset(); }
   // Ends every thread that uses the store.
   void stop();
 
  private:
-  struct Archiving;
-
   const MemberResources& resources_;
   Store store_;
   const std::shared_ptr<ServerHealth> server_health_;
-  std::shared_ptr<Archiving> archiving_;
+  Mutex choosing_;
+  bool has_chosen_ STRAKE_GUARDED_BY(choosing_) = false;  // The archive to serve with.
+  std::optional<Archiving> archiving_;
   Signal flush_wanted_;
   std::unique_ptr<ServiceHost> service_;
   std::atomic<ServiceHost*> served_by_ = nullptr;

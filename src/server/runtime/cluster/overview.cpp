@@ -113,6 +113,12 @@ std::vector<std::string> problems_in(const cluster::Status& status) {
       problems.push_back(fmt::format("{} may lack commits until it catches up: {}",
                                      member.address.name, member.doubt));
     }
+    if (member.lacks_archive) {
+      problems.push_back(fmt::format(
+          "{} cannot find the archive, so nothing is archived while it is the primary; check its "
+          "mount and its `archive` setting",
+          member.address.name));
+    }
     if (member.trouble == cluster::Trouble::none) continue;
     problems.push_back(fmt::format("{} is {}: {}", member.address.name,
                                    member.in_sync ? "in trouble" : "out of sync",

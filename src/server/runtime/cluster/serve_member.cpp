@@ -53,15 +53,17 @@ void serve_member(const ServeOptions& options, const Folder& folder, Descriptor 
     context.stop();
   };
   Alarm alarm(stop);
-  const ArchiveWatch watch(options.archive, folder, file.membership.history, alarm);
+  const auto archive = std::make_shared<ArchiveChoice>(
+      options.archive, folder, file.membership.history, accounts_if_any(folder));
+  const ArchiveWatch watch(archive, folder, file.membership.history, alarm);
   alarm.rethrow_if_sounded();
   Workers workers(workers_within(file_limit), alarm);
   Routing routing({});
   const std::size_t capacity = connections_within(file_limit);
   Listener listener(context, std::move(acceptor), folder, capacity, routing,
                     std::clamp<std::size_t>(net::cpu_share(), 1, most_listener_helpers));
-  const MemberResources resources{options, folder, disk,
-                                  workers, alarm,  lineage_of(folder.directory())};
+  const MemberResources resources{
+      options, folder, disk, workers, alarm, lineage_of(folder.directory()), archive};
   MemberHost member(resources, file, routing, listener, stop);
   {
     const Monitor monitor(options.metrics, [&] { return member.status_json(); });

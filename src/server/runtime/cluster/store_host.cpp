@@ -85,9 +85,9 @@ void StoreHost::close() {
   });
 }
 
-void StoreHost::start_serving(const OthersArchives& others) {
-  in_turn([this, others] {
-    opened()->serve(owner_, others);
+void StoreHost::start_serving() {
+  in_turn([this] {
+    opened()->serve(owner_, [this] { owner_.tell(&Member::on_archive_changed); });
     routing_.visit([this](Routing::State& route) {
       route.host = opened()->service();
       route.account_service = opened()->account_service();
@@ -187,6 +187,11 @@ std::vector<std::string> StoreHost::problems() {
   return nlohmann::json::parse(status).at("problems");
 }
 
+void StoreHost::follow_archive() {
+  const MutexLock lock(mutex_);
+  if (open_) open_->follow_archive();
+}
+
 void StoreHost::note_backup(CommitNumber commit) {
   MutexLock lock(mutex_);
   const auto server_health = open_ ? open_->server_health() : nullptr;
@@ -202,7 +207,7 @@ std::optional<std::string> StoreHost::status_json() {
     const Store& store = open_->store();
     report.state = {.history = store.history(), .commit = store.newest().commit()};
     core::HostReport host = open_->server_health()->report();
-    if (resources_.options.archive)
+    if (resources_.archive->place())
       host.archive = core::HostReport::Archive();  // For the log that it keeps.
     return report.to_json(as_standby(store.status()), host);
   }

@@ -28,7 +28,7 @@ class StoreHost {
   void close();
   void wake_writer() { opened()->wake_writer(); }
   void wake_indexer() { opened()->wake_indexer(); }
-  void start_serving(const OthersArchives& others);
+  void start_serving();
   void resume_serving();
   void warn_clients(const cluster::Address& heir);
   void stop_serving(const std::optional<cluster::Address>& successor);
@@ -45,6 +45,7 @@ class StoreHost {
   [[nodiscard]] std::optional<Accounts> accounts();
   [[nodiscard]] bool accepts_account(const protocol::Hello& hello);
   [[nodiscard]] std::vector<std::string> problems();
+  void follow_archive();
   void note_backup(CommitNumber commit);
   // As `strake status --json`. Nothing if the core does not answer.
   [[nodiscard]] std::optional<std::string> status_json();

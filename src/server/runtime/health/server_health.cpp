@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "archive/link.hpp"
-#include "archive/state.hpp"
 #include "folder/generation.hpp"
 
 namespace strake::server {
@@ -16,8 +14,7 @@ constexpr std::chrono::seconds failed_read_counts{10};
 }  // namespace
 
 Exporter ServerHealth::as_exporter(const Folder& folder) {
-  const std::filesystem::path archive = read_link(folder.directory()).archive;
-  return {lineage_of(folder.directory()), archive.empty() ? 0 : ArchiveState::place_of(archive)};
+  return {lineage_of(folder.directory())};
 }
 
 void ServerHealth::on_monitor(std::string address) {

@@ -31,8 +31,10 @@ class ServerHealth final : public core::HostServices {
   [[nodiscard]] ArchiveGate& archive() { return archive_; }
   // What is wrong with the folder's files of keys or accounts, if anything.
   void on_keys(const std::optional<std::string>& failure) { set_problem(Topic::keys, failure); }
-  // Likewise if the folder has an archive, and the server has none.
-  void on_link(const std::optional<std::string>& lack) { set_problem(Topic::link, lack); }
+  // Likewise with the choice of an archive.
+  void on_archive_choice(const std::optional<std::string>& fault) {
+    set_problem(Topic::archive_choice, fault);
+  }
   void before_backup() override { archive_.before_backup(); }
   void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }
   void on_damage(const std::string& message) override;
@@ -48,7 +50,7 @@ class ServerHealth final : public core::HostServices {
   }
 
  private:
-  enum class Topic : std::uint8_t { damage, reading, keys, link };
+  enum class Topic : std::uint8_t { damage, reading, keys, archive_choice };
   [[nodiscard]] static Exporter as_exporter(const Folder& folder);
   void set_problem(Topic topic, const std::optional<std::string>& problem);
   void complain(Topic topic, std::string problem) STRAKE_REQUIRES(mutex_);

@@ -46,6 +46,12 @@ void LogTail::feed(Listener* listener) {
   fed_.clear();
 }
 
+bool LogTail::admits_commits() const {
+  if (!requires_follower_) return true;
+  const MutexLock lock(mutex_);
+  return listener_ != nullptr && listener_->keeps_up();
+}
+
 void LogTail::on_sealed(const Group& group) {
   const MutexLock lock(mutex_);
   if (listener_ == nullptr) return;
@@ -171,7 +177,7 @@ bool LogTail::release_or_skip() {
 
 std::optional<ReplayPoint> LogTail::safe_point() const {
   const MutexLock lock(mutex_);
-  return limit_ == 0 ? std::nullopt : std::optional(held_);
+  return keeps_log() ? std::optional(held_) : std::nullopt;
 }
 
 void LogTail::release_through(const ReplayPoint& safe) {
@@ -191,6 +197,12 @@ ReplayPoint LogTail::releasable(const ReplayPoint& cleaned, bool scarce) {
   if (limit_ == 0) return cleaned;
   const Time now = disk_.steady_now();
   const MutexLock lock(mutex_);
+  if (!keeps_log_) {
+    held_ = cleaned;
+    next_ = cleaned.resume;
+    commit_ = cleaned.commit;
+    return cleaned;
+  }
   const std::uint64_t held = excess(cleaned.resume.address, held_.resume.address);
   if (pressure_ && held_.resume.address >= pressure_->address) pressure_.reset();
   if (held == 0) return {std::min(held_.commit, cleaned.commit), cleaned.resume};
@@ -208,12 +220,12 @@ ReplayPoint LogTail::releasable(const ReplayPoint& cleaned, bool scarce) {
 
 std::uint64_t LogTail::followed() const {
   const MutexLock lock(mutex_);
-  return limit_ == 0 ? followed_before_ : std::max(followed_before_, held_.resume.address);
+  return keeps_log() ? std::max(followed_before_, held_.resume.address) : followed_before_;
 }
 
 std::uint64_t LogTail::held_bytes() const {
   const MutexLock lock(mutex_);
-  return limit_ == 0 ? 0 : excess(log_.durable(), held_.resume.address);
+  return keeps_log() ? excess(log_.durable(), held_.resume.address) : 0;
 }
 
 }  // namespace strake::storage

@@ -31,11 +31,18 @@ class LogTail {
     // One is being forced that somebody will wait for, and can be read at once.
     virtual void on_news() = 0;
     virtual void on_force_ended() = 0;
+    [[nodiscard]] virtual bool keeps_up() { return true; }
   };
 
   LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,
           const AccountHistory& accounts, std::uint64_t limit);
 
+  // Whether to keep log for a follower, which it does at first. If not, there may be none, and one
+  // that comes later begins where the cleaner is.
+  void keep_log(bool keep) { keeps_log_ = keep; }
+  // From now on, commits are admitted only while a follower listens and keeps up.
+  void require_follower() { requires_follower_ = true; }
+  [[nodiscard]] bool admits_commits() const;
   // From now on an excerpt may end with the group that is being forced, so that the follower can
   // force it too. Null ends that.
   void feed(Listener* listener);
@@ -72,6 +79,7 @@ class LogTail {
     std::uint64_t address = 0;
   };
 
+  [[nodiscard]] bool keeps_log() const { return limit_ > 0 && keeps_log_; }
   // Says whether it skipped.
   bool release_or_skip();
   [[nodiscard]] bool left_behind() const;
@@ -103,6 +111,8 @@ class LogTail {
   std::optional<Pressure> pressure_ STRAKE_GUARDED_BY(mutex_);
   Listener* listener_ STRAKE_GUARDED_BY(mutex_) = nullptr;
   std::deque<Group> fed_ STRAKE_GUARDED_BY(mutex_);  // The newest. Only their bytes have the redo.
+  std::atomic<bool> keeps_log_ = true;
+  std::atomic<bool> requires_follower_ = false;
   std::atomic<bool> force_failed_ = false;
 };
 
