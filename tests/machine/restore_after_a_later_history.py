@@ -1,5 +1,7 @@
 """A restore exits with 23 if it lacks a later history's commits, and only then."""
 
+from pathlib import Path
+
 from harness import cli, succeed
 from operating import (
     archived,
@@ -15,6 +17,15 @@ from operating import (
 
 def test_that_has_commits():
     replace_by_a_restore(archived())
+    restore_short("second")
+
+
+def test_that_cannot_be_read():
+    server = archived()
+    earlier = set(Path("archive").glob("*/*.end"))
+    replace_by_a_restore(server)
+    [end] = set(Path("archive").glob("*/*.end")) - earlier
+    end.write_bytes(b"x" * end.stat().st_size)
     restore_short("second")
 
 

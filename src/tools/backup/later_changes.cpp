@@ -52,6 +52,12 @@ bool was_outlived(const Directory& archive, const ArchiveReader& trial, const Ac
   }
 }
 
+bool has_readable_part(const std::filesystem::path& archive, std::uint64_t history) try {
+  return ArchiveReader::open(archive, history).has_value();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 std::optional<Accounts> first_accounts(const ArchiveReader& archive) {
   AccountReplay replay;
   if (const auto record = archive.first_accounts()) replay.take(*record);
@@ -115,8 +121,8 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
         if (span) (span->given_up ? given_up : spans).push_back(*std::move(span));
       });
     }
-    name_missing_successors(tenures);
     predecessors_.lineages = lineages_in(folders, Pedigree::of(own.history(), accounts_));
+    name_missing_successors(tenures);
   });
   // In order, since each may have replaced the keys that the one before it made.
   std::ranges::sort(spans, {},
@@ -149,10 +155,10 @@ void LaterChanges::note_predecessor(std::uint64_t history) {
 void LaterChanges::name_missing_successors(const Tenures& tenures) {
   const std::uint64_t own = backup_.inventory.history;
   for (const auto later : successors_of(Directory(archive_), own, accounts_.server.origin)) {
-    if (ArchiveReader::open(archive_, later)) continue;
+    if (has_readable_part(archive_, later)) continue;
     histories_.push_back(fmt::format(
-        "the database went on as history {}, of which this archive has nothing. This restore "
-        "lacks its commits, and its changes to the accounts",
+        "the database went on as history {}, of which this archive has nothing that can be "
+        "read. This restore lacks its commits, and its changes to the accounts",
         history_folder_name(later)));
     lacks_commits_ |= !tenures.went_back_from(later);
   }
