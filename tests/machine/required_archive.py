@@ -7,7 +7,9 @@ from operating import part_in, put, restore
 
 
 def requiring(**options):
-    Path("strake.toml").write_text(f'archive = "{Path("archive").resolve()}"\narchive-required = true\n')
+    Path("strake.toml").write_text(
+        f'archive = "{Path("archive").resolve()}"\narchive-required = true\n'
+    )
     server = Server("--config", Path("strake.toml").resolve(), **options)
     put(server, "old")
     succeed(server.cli("backup", "backup"))
