@@ -47,9 +47,9 @@ def all_stages():
     ]
 
 
-def has_memory_to_spare(cpus):
+def has_memory_to_spare():
     available = int(re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[1])
-    return available >> 20 >= 8 + 2 * len(cpus)  # GiB: the folders, and two compilers to a CPU.
+    return available >> 20 >= 16  # GiB. The folders take a few, and the compilers need the rest.
 
 
 @contextlib.contextmanager
@@ -91,7 +91,7 @@ def main(arguments):
             Scheduler(cpus), os.environ.get("ONLY", ""), stack.enter_context(remembered_times())
         )
         stages = gate.choose(stages)
-        if "--may-mount" in arguments and has_memory_to_spare(cpus):
+        if "--may-mount" in arguments and has_memory_to_spare():
             for stage in stages:
                 if isinstance(stage, Build) and not os.path.lexists(stage.folder):
                     stack.enter_context(in_memory(Path(stage.folder)))

@@ -147,3 +147,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 109 [Checks read the disk](109-checks-read-the-disk.md)
 - 112 [A protocol that can grow](112-a-protocol-that-can-grow.md)
 - 113 [Transaction ids that can be checked](113-ids-that-can-be-checked.md)
+- 116 [The gate on two sets of CPUs](116-two-sets-of-cpus.md)

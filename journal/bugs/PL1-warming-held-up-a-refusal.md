@@ -9,6 +9,6 @@ that was made alone, so none was. BR3's fix took three other readers out of the 
 
 **Test.** That test, unchanged. It meets the race only now and then.
 
-**Left.** Compaction still reads inside a step. Nobody else has tried to break this fix.
+**Since then** the fault has a place, and folding and compaction delay no refusal either: see [116](../116-two-sets-of-cpus.md). Nobody else has tried to break this fix.
 
 **Cost.** None was measured.
