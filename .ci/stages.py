@@ -12,6 +12,7 @@ from ctest import FAILED, PASSED, SKIPPED
 from scheduler import Company, Job
 
 WHOLE_SIDE = 1 << 20  # CPUs.
+DEARER_THAN_ANY_TEST = 1 << 20  # Seconds.
 
 
 @dataclass(eq=False)
@@ -92,7 +93,8 @@ class Gate:
     def __init__(self, scheduler, only, times):
         self.scheduler, self.only, self.times = scheduler, re.compile(only), times
         self.began = time.monotonic()
-        self.waiting, self.passed, self.tallies, self.failures = [], set(), {}, []
+        self.stages, self.waiting, self.passed = [], [], set()
+        self.tallies, self.failures = {}, []
 
     def choose(self, stages):
         """Those that the pattern asks for, and what they need. It names a build by its kind."""
@@ -105,7 +107,7 @@ class Gate:
         return [s for s in stages if s in asked or any(s in other.after for other in asked)]
 
     def run(self, stages):
-        self.waiting = list(stages)
+        self.stages, self.waiting = stages, list(stages)
         self.queue_ready_stages()
         self.scheduler.run()
         for stage in self.waiting:
@@ -121,7 +123,8 @@ class Gate:
             self.waiting.remove(stage)
             self.tallies[stage.name] = Tally(stage.name, of_tests=False, left=1)
             on_end = functools.partial(self.on_script_end, stage)
-            job = Job(stage.command.split(), on_end, stage.company, stage.cpus, cost=float("inf"))
+            job = Job(stage.command.split(), on_end, stage.company, stage.cpus)
+            job.cost = DEARER_THAN_ANY_TEST - self.stages.index(stage)
             job.environment = stage.environment
             if stage.company:
                 job.timeout = 1500

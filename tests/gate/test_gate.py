@@ -117,6 +117,12 @@ class Verdicts(InAFolder):
         failed, _ = self.run_gate(self.build_of([("inverted", "true", "WILL_FAIL ON")]))
         self.assertEqual(failed, "release list of tests")
 
+    def test_a_stage_that_waited_keeps_its_place(self):
+        first = Script("first", "true", cpus=2)
+        second = Script("second", "touch built", cpus=2, after=[first])
+        failed, _ = self.run_gate(first, second, Script("third", "test -e built", cpus=2))
+        self.assertEqual(failed, "")
+
     def test_a_failed_stage_stops_only_what_needs_it(self):
         build = Script("build", "false")
         failed, printed = self.run_gate(
