@@ -141,6 +141,8 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 99 [Independent tests of the second set of fixes](99-testing-the-second-fixes.md)
 - 100 [The first cases, run again](100-the-first-cases-rerun.md)
 - 101 [Independent tests of the third set of fixes](101-testing-the-third-fixes.md)
+- 104 [The machine remembers what it served](104-the-machine-remembers.md)
+- 105 [A trial is another database](105-a-trial-is-another-database.md)
 - 106 [The archive belongs to the database](106-the-archive-belongs-to-the-database.md)
 - 107 [Requiring the archive](107-requiring-the-archive.md)
 - 108 [Who has an archive](108-who-has-an-archive.md)

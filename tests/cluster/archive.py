@@ -9,7 +9,17 @@ from pathlib import Path
 from machines import Cluster
 
 import strake
-from harness import HANG_TIME, Server, cli, make_objects, skip_without, succeed, within, write
+from harness import (
+    HANG_TIME,
+    Server,
+    cli,
+    make_objects,
+    skip_without,
+    succeed,
+    within,
+    without_anchors,
+    write,
+)
 
 
 def restored(name):
@@ -152,6 +162,7 @@ def test_members_that_name_no_archive_use_the_clusters():
 
 
 def test_a_folder_that_its_archive_shows_to_be_old_founds_no_cluster():
+    without_anchors()
     server = Server("--archive", Path("archive").resolve())
     server.stop()
     first = Cluster().machines[0]
@@ -163,6 +174,7 @@ def test_a_folder_that_its_archive_shows_to_be_old_founds_no_cluster():
 
 
 def test_nf3_a_discarded_folder_gains_no_archive_by_founding_a_cluster():
+    without_anchors()
     server = Server()
     succeed(server.cli("backup", "backup"))
     first = Cluster().machines[0]

@@ -111,14 +111,16 @@ def test_dissolving_first_mends_the_folder_that_stays():
     assert verified.returncode == 0, verified.stderr
 
 
-def test_a_dissolved_cluster_outranks_its_earlier_restores():
+def test_a_dissolved_cluster_is_not_replaced_by_its_earlier_restores():
     cluster = Cluster()
     cluster.begin()
     succeed(cluster.cli("backup", "backup"))
     succeed(cli("restore", "backup", "trial"))
+    cluster_generation, _ = harness.lineage(cluster.machines[0].folder)
     survivor = cluster.dissolve(*cluster.machines[1:])
-    (trial, _), (live, _) = harness.lineage("trial"), harness.lineage(survivor.folder)
-    assert live > trial
+    live, listed = harness.lineage(survivor.folder)
+    assert cluster_generation in listed
+    assert live not in harness.lineage("trial")[1]
 
 
 def test_dissolving_names_the_standby_that_it_could_not_stop():

@@ -13,6 +13,7 @@ from harness import (
     make_objects,
     small_disk,
     succeed,
+    without_anchors,
 )
 
 INCOMPLETE = 23
@@ -29,6 +30,7 @@ def archived_on(disk):
 
 
 def test_mf4_a_restore_knows_that_it_is_short():
+    without_anchors()
     disk = small_disk("110m")
     cluster = archived_on(disk)
     cluster.await_status(lambda status: not status["problems"])

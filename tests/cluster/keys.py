@@ -5,7 +5,7 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import HANG_TIME, cli, succeed
+from harness import HANG_TIME, cli, succeed, without_anchors
 
 MISUSE, DENIED = 2, 5
 
@@ -82,6 +82,7 @@ def test_revoking_an_administrator_ends_its_power_and_raises_no_problem():
 
 
 def test_a_revoked_administrator_cannot_vouch_for_an_old_disk_and_one_that_lagged():
+    without_anchors()
     cluster = Cluster().form()
     old, lost, lagging = cluster.machines
     leaver = succeed(cli("user", "add", lost.folder, "leaver", "--role", "administrator"))

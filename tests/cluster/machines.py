@@ -49,7 +49,12 @@ class Machine:
         with self._log.open("a") as log:
             starts = self.log().count(" ready on ")
             self.process = subprocess.Popen([*self.launcher, *serve], stderr=log)
-        assert within(HANG_TIME, lambda: self.log().count(" ready on ") > starts), self.log()
+
+        def is_ready():
+            return self.log().count(" ready on ") > starts
+
+        within(HANG_TIME, lambda: is_ready() or self.process.poll() is not None)
+        assert is_ready(), self.log()
 
     def log(self):
         return self._log.read_text() if self._log.exists() else ""
@@ -121,7 +126,7 @@ class Machine:
 
     def serve_alone(self):
         """As a single server, on a folder that looks as a volume's snapshot would."""
-        succeed(cli("adopt", self.folder, "--current"))
+        harness.pass_for_snapshot(self.folder)
         self.flags = ["--listen", self.address]
         self.start()
 

@@ -4,11 +4,12 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import succeed
+from harness import succeed, without_anchors
 from operating import expect_whole_or_warned
 
 
 def test_after_a_switchover():
+    without_anchors()
     cluster = Cluster()
     joiner = cluster.machines[1]
     for machine in cluster.others(joiner):

@@ -2,10 +2,11 @@
 
 from machines import Cluster
 
-from harness import HANG_TIME, cli, succeed, within
+from harness import HANG_TIME, cli, succeed, within, without_anchors
 
 
 def test_an_old_folder_and_a_member_that_was_off_wait_for_the_third():
+    without_anchors()
     cluster = Cluster().form()
     a, b, c = cluster.machines
     cluster.put("part", "old")
@@ -31,6 +32,7 @@ def test_an_old_folder_and_a_member_that_was_off_wait_for_the_third():
 
 
 def test_the_first_member_does_not_serve_its_folder_from_when_it_was_alone():
+    without_anchors()
     cluster = Cluster()
     first = cluster.begin()
     cluster.put("part", "old")
@@ -52,6 +54,7 @@ def test_the_first_member_does_not_serve_its_folder_from_when_it_was_alone():
 
 
 def test_a_member_that_is_alone_needs_an_operator_after_a_crash_or_on_an_older_log():
+    without_anchors()
     cluster = Cluster()
     first = cluster.begin()
     cluster.put("part", "old")
@@ -68,6 +71,7 @@ def test_a_member_that_is_alone_needs_an_operator_after_a_crash_or_on_an_older_l
 
 
 def test_a_member_that_is_alone_does_not_serve_a_folder_that_lacks_only_a_revocation():
+    without_anchors()
     cluster = Cluster()
     first = cluster.begin()
     cluster.put("part", "saved")
@@ -85,6 +89,7 @@ def test_a_member_that_is_alone_does_not_serve_a_folder_that_lacks_only_a_revoca
 
 
 def test_clients_pass_over_a_folder_from_before_the_cluster():
+    without_anchors()
     cluster = Cluster()
     first = cluster.machines[0]
     succeed(cli("init", first.folder))
@@ -97,6 +102,7 @@ def test_clients_pass_over_a_folder_from_before_the_cluster():
 
 
 def test_the_primary_stops_a_server_on_a_folder_from_before_the_cluster():
+    without_anchors()
     cluster = Cluster()
     first = cluster.machines[0]
     succeed(cli("init", first.folder))
@@ -109,6 +115,7 @@ def test_the_primary_stops_a_server_on_a_folder_from_before_the_cluster():
 
 
 def test_clients_pass_over_a_folder_from_between_two_clusters():
+    without_anchors()
     cluster = Cluster().form()
     cluster.put("part", "old")
     first, earlier_url = cluster.dissolve(), cluster.url
@@ -126,6 +133,7 @@ def test_clients_pass_over_a_folder_from_between_two_clusters():
 
 
 def test_clients_pass_over_an_earlier_history_but_follow_a_restore():
+    without_anchors()
     cluster = Cluster()
     first = cluster.machines[0]
     succeed(cli("init", first.folder))
@@ -211,6 +219,7 @@ def test_a_members_folder_is_not_adopted_as_a_second_server():
 
 
 def test_clients_pass_over_a_restore_at_a_members_address_while_the_cluster_serves():
+    without_anchors()
     cluster = Cluster().form()
     first = cluster.machines[0]
     cluster.put("part", "old")

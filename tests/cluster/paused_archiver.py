@@ -8,7 +8,7 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import MIB, make_objects, mount, require, succeed
+from harness import MIB, make_objects, mount, require, succeed, without_anchors
 from operating import expect_whole_or_warned
 
 
@@ -20,6 +20,7 @@ def archived_cluster():
 
 
 def test_to_a_member_without_the_archive(fault=signal.SIGSTOP):
+    without_anchors()
     cluster = archived_cluster()
     first, *others = cluster.roles()
     for machine in others:
@@ -41,6 +42,7 @@ def test_to_a_member_without_the_archive(fault=signal.SIGSTOP):
 
 
 def test_with_no_room_for_the_copy(fault=signal.SIGSTOP):
+    without_anchors()
     disk = mount("archive", "-t", "tmpfs", "-o", "size=400m", "small")
     cluster = archived_cluster()
     make_objects(cluster.connect(), 50, os.urandom(MIB))

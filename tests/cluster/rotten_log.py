@@ -18,6 +18,7 @@ from harness import (
     make_objects,
     succeed,
     within,
+    without_anchors,
 )
 from operating import flip, stop_with_pages_stored
 
@@ -71,6 +72,7 @@ def test_of_the_last_member_is_forced_as_far_as_it_reads():
 
 
 def test_that_a_start_has_cut_off_is_not_forgotten():
+    without_anchors()
     cluster = Cluster()
     cluster.begin()
     last = stop_with_rot(cluster)

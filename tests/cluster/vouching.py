@@ -4,7 +4,17 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import HANG_TIME, Fault, Server, attempt, cli, skip_without, succeed, within
+from harness import (
+    HANG_TIME,
+    Fault,
+    Server,
+    attempt,
+    cli,
+    skip_without,
+    succeed,
+    within,
+    without_anchors,
+)
 
 
 def expect_no_service_elsewhere(cluster, first):
@@ -67,6 +77,7 @@ def lose_a_commit_that_is_archived():
 
 
 def test_a_word_that_is_given_during_recovery_waits_for_the_archive():
+    without_anchors()
     cluster = lose_a_commit_that_is_archived()
     lost, *survivors = cluster.machines
     slow_recovery = Fault("pause", "/log").begin()
@@ -89,6 +100,7 @@ def test_a_word_that_is_given_during_recovery_waits_for_the_archive():
 
 
 def test_the_archive_speaks_against_an_old_disk_and_one_that_lagged():
+    without_anchors()
     cluster = lose_a_commit_that_is_archived()
     lost, rolled_back, lagging = cluster.machines
     assert "the archive" in cli("cluster", "force", lagging.folder).stderr

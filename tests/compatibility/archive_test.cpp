@@ -10,6 +10,7 @@ namespace {
 class OldArchive : public testing::Test {
  public:
   void SetUp() override {
+    do_without_anchors();
     const fs::path packed = fs::path(STRAKE_FIXTURES) / "format-1-archive.tar.xz";
     ASSERT_THAT(
         run({STRAKE_CMAKE, "-E", "chdir", copy.path(), STRAKE_CMAKE, "-E", "tar", "xf", packed}),

@@ -40,6 +40,7 @@ TEST_F(UnderLoad, AServerOnAnEmptyDiskDoesNotStart) {
 }
 
 TEST_F(UnderLoad, AServerOnADiskFromAnEarlierRunAnswersNobodyAndStops) {
+  test::do_without_anchors();
   server.kill();
   fs::copy(server.folder(), other_disk.path(), fs::copy_options::recursive);
   server.start();
@@ -54,6 +55,7 @@ TEST_F(UnderLoad, AServerOnADiskFromAnEarlierRunAnswersNobodyAndStops) {
 }
 
 TEST_F(UnderLoad, AServerOnADiskFromEarlierInItsRunAnswersNobodyAndStops) {
+  test::do_without_anchors();
   server.freeze();
   fs::copy(server.folder(), other_disk.path(), fs::copy_options::recursive);
   server.thaw();

@@ -101,6 +101,13 @@ def starts_on(server, folder, *flags):
     return True
 
 
+def refusal_of(server, code=19):
+    """What a stopped server says as it refuses to start, with that exit code."""
+    assert not starts_on(server, server.folder, *server.flags), "it is served"
+    assert server.process.returncode == code, server.log()
+    return server.log()
+
+
 def replace_by_a_restore(server):
     """Returns the folder that it had. In the new history, "part" is "confirmed"."""
     earlier = server.folder

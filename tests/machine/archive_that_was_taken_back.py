@@ -1,10 +1,11 @@
 """A history that has taken its archive back keeps it from a trial that was discarded before."""
 
-from harness import cli, require, succeed
+from harness import cli, require, succeed, without_anchors
 from operating import archived, put, restore, serve_instead, starts_on
 
 
 def test_after_adopt_current():
+    without_anchors()
     (server := archived()).stop()
     usual = server.flags
     for folder, flags in ("kept", usual), ("trial", ()), ("other", usual):

@@ -5,7 +5,7 @@ import json
 import subprocess
 from pathlib import Path
 
-from harness import BIN, MIB, Server, cli, expect_good_end, succeed
+from harness import BIN, MIB, Server, cli, expect_good_end, succeed, without_anchors
 from relay import Relay
 
 # In a process of its own, so that it does not slow the relay down.
@@ -25,6 +25,7 @@ for turn in itertools.count():
 
 
 def test_edits_outrun_the_link():
+    without_anchors()
     server = Server(memory="16MiB")
     db = server.connect()
     file = db.update(lambda tx: tx.create_file("parts"))

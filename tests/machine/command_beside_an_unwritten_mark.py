@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from harness import HANG_TIME, MIB, cli, fill, make_objects, mount, require, within
+from harness import HANG_TIME, MIB, cli, fill, make_objects, mount, require, within, without_anchors
 from operating import archived, part_in, put, restore
 
 
@@ -28,8 +28,10 @@ def restore_after(command):
 
 
 def test_of_a_stopped_server():
+    without_anchors()
     restore_after(lambda server: cli("user", "add", server.folder, "ann", "--role", "read-only"))
 
 
 def test_with_no_command():
+    without_anchors()
     restore_after(lambda _: None)

@@ -3,12 +3,14 @@
 import os
 from pathlib import Path
 
+from harness import without_anchors
 from operating import archived, expect_whole_or_warned, flip, put
 
 BLOCK = 4096
 
 
 def test_a_block_and_its_twin_with_a_power_cut():
+    without_anchors()
     server = archived()
     server.stop()
     server.start()

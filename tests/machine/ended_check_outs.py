@@ -15,6 +15,7 @@ from harness import (
     require,
     small_disk,
     succeed,
+    without_anchors,
     write,
 )
 from operating import serve_instead, stop_with_pages_stored
@@ -53,6 +54,7 @@ def test_forgotten_and_then_covered_by_one_of_its_file():
 
 
 def test_forgotten_before_a_restore():
+    without_anchors()
     server = Server()
     ben, ana = server.connect(), strake.connect(server.account("ana", "read-write"))
     part, other = make_objects(ben, 2)

@@ -2,11 +2,12 @@
 
 import itertools
 
-from harness import Fault, cli, succeed
+from harness import Fault, cli, succeed, without_anchors
 from operating import archived, restore
 
 
 def test_at_each_force():
+    without_anchors()
     server = archived()
     server.stop()
     for forces in itertools.count():

@@ -2,11 +2,12 @@
 
 import subprocess
 
-from harness import BIN, attempt, cli, mount, succeed
+from harness import BIN, attempt, cli, mount, succeed, without_anchors
 from operating import archived, put, restore, serve_instead, set_archive, starts_on
 
 
 def test_on_a_read_only_disk(mode="ro"):
+    without_anchors()
     mount("archive", "-t", "tmpfs", "archive")
     server = archived()
     earlier, flags = server.folder, server.flags
@@ -29,4 +30,5 @@ def test_on_a_read_only_disk(mode="ro"):
 
 
 def test_on_a_sound_disk():
+    without_anchors()
     test_on_a_read_only_disk("rw")

@@ -1,10 +1,11 @@
 """A restore does not pass for whole after a moved folder was served without its archive."""
 
-from harness import attempt, cli, succeed
+from harness import attempt, cli, succeed, without_anchors
 from operating import archived, expect_whole_or_warned, put, serve_instead
 
 
 def test_that_was_adopted(move=("cp", "-a")):
+    without_anchors()
     server = archived()
     server.stop()
     succeed(attempt(*move, server.folder, "moved"))

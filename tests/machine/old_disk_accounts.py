@@ -3,12 +3,13 @@
 import shutil
 from pathlib import Path
 
-from harness import Server, attempt, cli, mount, real_disk, succeed
+from harness import Server, attempt, cli, mount, real_disk, succeed, without_anchors
 
 OLD_DISK = 19
 
 
 def test_nc2_that_lacks_only_a_revocation():
+    without_anchors()
     disk = real_disk("mkfs.ext4", "-q")
     server = Server("--archive", Path("archive").resolve(), folder=disk / "db")
     server.account("ann", "read-write")

@@ -1,6 +1,6 @@
 """An old disk is refused if its archive's mark shows a commit or a change that it lacks."""
 
-from harness import attempt, cli, succeed
+from harness import attempt, cli, succeed, without_anchors
 from operating import archived, put, restore, starts_on, unrecognised
 
 
@@ -22,9 +22,11 @@ def rolled_back(work):
 
 
 def test_of_a_commit():
+    without_anchors()
     assert not rolled_back(lambda server: put(server, "confirmed")), "the old disk is served"
 
 
 def test_of_a_revocation():
+    without_anchors()
     rolled_back(lambda server: succeed(cli("user", "revoke", server.folder, "ann")))
     assert "revoked accounts" in restore("restored").stderr, "the old disk erased the warning"

@@ -2,11 +2,12 @@
 
 from pathlib import Path
 
-from harness import Server, attempt, cli, succeed
+from harness import Server, attempt, cli, succeed, without_anchors
 from operating import put, serve_instead
 
 
 def test_though_every_page_reads():
+    without_anchors()
     server = Server(folder=Path("db"))
     server.stop()
     succeed(attempt("cp", "-a", "db", "trial"))

@@ -1,6 +1,6 @@
 """A restore does not pass for whole if a commit was logged by one run and confirmed by the next."""
 
-from harness import HANG_TIME, Fault, background, require, skip_without, within
+from harness import HANG_TIME, Fault, background, require, skip_without, within, without_anchors
 from operating import archived, expect_whole_or_warned, put, unrecognised
 
 
@@ -9,6 +9,7 @@ def log_has(folder, value):
 
 
 def test_after_a_restart():
+    without_anchors()
     fault = Fault("freeze", "/archive/")  # So the first run can neither archive nor mark it.
     server = archived(launcher=fault.launcher)
     answers = []

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import cli, succeed
+from harness import cli, succeed, without_anchors
 from operating import (
     archived,
     part_in,
@@ -40,6 +40,7 @@ def test_that_has_none():
 
 
 def test_that_the_database_went_back_from():
+    without_anchors()
     earlier = replace_by_a_restore(server := archived())
     assert not starts_on(server, earlier, *server.flags)
     succeed(cli("adopt", earlier, "--current"))

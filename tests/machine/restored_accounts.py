@@ -19,6 +19,7 @@ from harness import (
     require,
     succeed,
     within,
+    without_anchors,
 )
 from operating import unrecognised
 
@@ -132,6 +133,7 @@ def test_adoption_while_the_archive_is_stuck():
 
 def test_command_is_killed_at_each_force():
     """As with a commit that was never confirmed, the archive may lack it until the next writer."""
+    without_anchors()
     server = backed_up()
     for forces in itertools.count():
         name = f"leaver{forces}"
@@ -162,6 +164,7 @@ def test_copy_of_the_archive_lacks_a_revocation():
 
 
 def test_first_run_after_an_upgrade_has_no_archive():
+    without_anchors()
     succeed(attempt("tar", "-xf", SOURCE / "tests/compatibility/format-1-archive.tar.xz"))
     server = Server()
     server.stop()
@@ -176,6 +179,7 @@ def test_first_run_after_an_upgrade_has_no_archive():
 
 
 def test_snapshot_on_another_machine():
+    without_anchors()
     disk = real_disk("mkfs.ext4", "-q")
     server = backed_up(folder=disk / "db")
     prepare_machine("umount", disk)

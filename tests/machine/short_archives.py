@@ -31,6 +31,7 @@ def restart_with(server, archive):
 
 
 def test_one_whose_disk_is_full_says_so_until_it_catches_up():
+    harness.without_anchors()
     disk = harness.small_disk("32m")
     archive = disk / "archive"
     server = archived_server(archive)
@@ -101,6 +102,7 @@ def await_notice(archive):
 
 
 def test_mf9_one_that_a_start_left_out_says_so_until_a_backup():
+    harness.without_anchors()
     server = archived_server("archive")
     server.stop()
     with unrecognised(server):

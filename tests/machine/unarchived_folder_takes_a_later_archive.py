@@ -2,11 +2,12 @@
 
 from pathlib import Path
 
-from harness import HANG_TIME, Server, cli, require, succeed, within
+from harness import HANG_TIME, Server, cli, require, succeed, within, without_anchors
 from operating import put, serve_instead, set_archive, starts_on
 
 
 def test_of_an_earlier_restore(first_flags=()):
+    without_anchors()
     server = Server()
     succeed(server.cli("backup", "backup"))
     succeed(cli("restore", "backup", "first"))
@@ -28,4 +29,5 @@ def test_of_an_earlier_restore(first_flags=()):
 
 
 def test_that_had_another_archive():
+    without_anchors()
     test_of_an_earlier_restore(("--archive", Path("other").resolve()))

@@ -48,6 +48,9 @@ inline void flip_byte(const fs::path& path, std::size_t offset) {
 
 // A server whose database has something of every kind.
 class Operations : public testing::Test {
+  // What a backup or an archive shows must not rest on the machine.
+  [[maybe_unused]] bool is_unanchored_ = (do_without_anchors(), true);
+
  public:
   explicit Operations(bool archiving = false, const Command& wrapper = {})
       : server({.wrapper = wrapper,

@@ -165,6 +165,7 @@ TEST(Serve, StopsUnderLoadWithAWordToEachClientAndLosesNothing) {
 }
 
 TEST(Serve, OnAnOldDiskExitsOnceAClientShowsIt) {
+  do_without_anchors();
   ServerProcess server;
   const TempFolder old;
   server.stop();

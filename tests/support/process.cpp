@@ -61,6 +61,10 @@ void move_to_another_machine() {
   setenv("STRAKE_ANCHORS", anchors.c_str(), /*overwrite=*/1);  // NOLINT(concurrency-mt-unsafe)
 }
 
+void do_without_anchors() {
+  setenv("STRAKE_ANCHORS", "/dev/null", /*overwrite=*/1);  // NOLINT(concurrency-mt-unsafe)
+}
+
 std::string read_file(const fs::path& path) {
   std::ostringstream bytes;
   bytes << std::ifstream(path, std::ios::binary).rdbuf();

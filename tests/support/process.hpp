@@ -51,6 +51,9 @@ class TempFolder {
 // Programs that start from now on know nothing of what earlier ones served. A test begins so.
 void move_to_another_machine();
 
+// From now on each program is as on another machine, so that only other defences act.
+void do_without_anchors();
+
 // A child process, with its output kept in files. It dies with this object, or with the test.
 class Process {
  public:

@@ -55,6 +55,11 @@ void Member::on_voter(const Voter& voter, Time now) {
 
 void Member::on_unchecked_copy() { state_->keeper.on_unchecked_copy(); }
 
+// A missing store may only be a late mount.
+void Member::on_old_disk(const std::string& reason, bool has_store) {
+  has_store ? state_->keeper.doubt(reason) : state_->keeper.doubt_until_opened(reason);
+}
+
 void Member::on_opened(Store& store, Time now) {
   state_->on_opened(store);
   state_->judge_witnesses(now);

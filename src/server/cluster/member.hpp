@@ -41,6 +41,8 @@ class Member {
 
   // Before its store is first opened: an earlier process took a copy, and did not finish its check.
   void on_unchecked_copy();
+  // Before either of the next two: its machine knows that the disk has gone back.
+  void on_old_disk(const std::string& reason, bool has_store);
   void on_opened(Store& store, Time now);
   // Throws the error again if no other member can mend it, as for a part shared with another
   // folder.

@@ -78,12 +78,13 @@ class StoreKeeper {
   [[nodiscard]] bool foreign() const;
   // Fills in what the store decides. An open one is a standby's.
   void describe(Report& report) const;
+  // Until it has caught up.
+  void doubt(std::string_view reason);
+  void doubt_until_opened(const std::string& reason);
 
  private:
   enum class Phase : std::uint8_t { to_open, opening, open, to_close, closing, mending, absent };
 
-  void doubt(std::string_view reason);
-  void doubt_until_opened(const std::string& reason);
   void on_damaged_log(const DamagedLog& damage);
   [[nodiscard]] bool should_keep_end(Time now) const;
   void end_mending_if_over(Time now);

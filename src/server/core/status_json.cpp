@@ -152,6 +152,7 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
             {"cpu_seconds", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
             {"metrics", host.metrics_address},
             {"problems", problems(store, host)},
+            {"notes", host.notes},
             {"store", describe(store)}};
   if (host.archive) {
     json["archive"] = {{"commit", host.archive->through},

@@ -25,7 +25,21 @@ struct AnchorRecord {
   std::uint16_t port = 0;
   Lineage lineage;
   Position position;
+  Position first;
 };
+
+Buffer record_of(const Anchor& anchor) {
+  Lineage lineage = anchor.evidence.lineage;
+  lineage.replaced.resize(std::min(lineage.replaced.size(), most_anchored_generations));
+  return encode(AnchorRecord{anchor.address.host, anchor.address.port, std::move(lineage),
+                             anchor.evidence.position, anchor.first});
+}
+
+SlotFile open_anchor(const Anchor& anchor) {
+  const Directory folder(anchor.file.parent_path());
+  SlotFile::replace_if_unreadable(folder, anchor.file.filename(), record_of(anchor));
+  return {folder, anchor.file.filename(), record_of(anchor)};
+}
 
 std::optional<fs::path> absolute_path_in(const char* variable) {
   const char* value = secure_getenv(variable);
@@ -95,12 +109,38 @@ std::optional<Anchor> read_anchor(const Directory& folder, const std::string& na
   if (!record) return std::nullopt;
   return Anchor{folder.path() / name,
                 {record->host, record->port},
-                {std::move(record->lineage), record->position}};
+                {std::move(record->lineage), record->position},
+                record->first};
 } catch (const Error&) {
   return std::nullopt;
 }
 
 }  // namespace
+
+std::string Anchor::place() const {
+  return address.host == any_host ? fmt::format("port {}", address.port) : address.to_string();
+}
+
+// Both blocks, or damage to one could bring another generation back.
+AnchorFile::AnchorFile(Anchor anchor) : anchor_(std::move(anchor)), file_(open_anchor(anchor_)) {
+  for (int block = 0; block < 2; ++block) {
+    file_.write(record_of(anchor_));
+    file_.force();
+  }
+}
+
+void AnchorFile::write(const Position& position) {
+  anchor_.evidence.position = position;
+  file_.write(record_of(anchor_));
+}
+
+bool AnchorFile::shares_disk_with(const Directory& database) const {
+  struct stat own{};
+  struct stat root{};
+  return stat(path().c_str(), &own) == 0 &&
+         fstatat(database.descriptor(), storage::root_name, &root, 0) == 0 &&
+         own.st_dev == root.st_dev;
+}
 
 Anchors::Anchors(std::string_view origin, const std::optional<Directory>& database)
     : name_(fmt::format("{:016x}", digest_of(origin))),
@@ -149,29 +189,20 @@ Directory Anchors::folder() const {
   throw DiskError(fmt::format("another user can write to {}", folder.path().string()));
 }
 
-SlotFile Anchors::begin(const net::Address& address, const Evidence& evidence) const {
+AnchorFile Anchors::begin(const net::Address& address, const Evidence& evidence) const {
   const Directory own = folder();
-  const std::string name = anchor_name(address);
-  const Buffer value = record(address, evidence);
-  SlotFile::replace_if_unreadable(own, name, value);
-  SlotFile file(own, name, value);
-  for (int block = 0; block < 2; ++block) {  // Or damage could bring another generation back.
-    file.write(value);
-    file.force();
+  const std::vector<Anchor> earlier = at(address);
+  Anchor next{own.path() / anchor_name(address), address, evidence, evidence.position};
+  for (const Anchor& anchor : earlier) {
+    if (anchor.first.history == next.first.history) next.first = anchor.first;
   }
-  for (const Anchor& earlier : at(address)) {
-    const Directory folder(earlier.file.parent_path());
-    if (folder.same_as(own) && earlier.file.filename() == name) continue;
-    if (folder.remove(earlier.file.filename())) folder.force();
+  AnchorFile file(std::move(next));
+  for (const Anchor& anchor : earlier) {
+    const Directory folder(anchor.file.parent_path());
+    if (folder.same_as(own) && anchor.file.filename() == file.path().filename()) continue;
+    if (folder.remove(anchor.file.filename())) folder.force();
   }
   return file;
-}
-
-Buffer Anchors::record(const net::Address& address, Evidence evidence) {
-  std::vector<Generation>& listed = evidence.lineage.replaced;
-  listed.resize(std::min(listed.size(), most_anchored_generations));
-  return encode(
-      AnchorRecord{address.host, address.port, std::move(evidence.lineage), evidence.position});
 }
 
 }  // namespace strake

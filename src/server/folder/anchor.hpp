@@ -15,6 +15,30 @@ struct Anchor {
   std::filesystem::path file;
   net::Address address;
   Evidence evidence;
+  Position first;  // Where that history stood when it was first served here.
+
+  [[nodiscard]] std::string place() const;  // The address, for messages.
+  [[nodiscard]] bool has_changes() const {
+    return evidence.position.commit > first.commit ||
+           evidence.position.accounts_revision > first.accounts_revision;
+  }
+};
+
+// An anchor that is being written, in place. Calls throw DiskError.
+class AnchorFile {
+ public:
+  // Durably gives `anchor.file` all the rest.
+  explicit AnchorFile(Anchor anchor);
+
+  // Readers see it at once, and a power cut may undo it until force().
+  void write(const Position& position);
+  void force() { file_.force(); }
+  [[nodiscard]] const std::filesystem::path& path() const { return anchor_.file; }
+  [[nodiscard]] bool shares_disk_with(const Directory& database) const;
+
+ private:
+  Anchor anchor_;
+  SlotFile file_;
 };
 
 // This machine's anchors of one database.
@@ -30,9 +54,7 @@ class Anchors {
   // left alone. These two throw DiskError.
   [[nodiscard]] Directory folder() const;
   // Durably replaces all that at() gives, and returns the file for later positions.
-  [[nodiscard]] SlotFile begin(const net::Address& address, const Evidence& evidence) const;
-  // The value of such a file.
-  [[nodiscard]] static Buffer record(const net::Address& address, Evidence evidence);
+  [[nodiscard]] AnchorFile begin(const net::Address& address, const Evidence& evidence) const;
 
  private:
   [[nodiscard]] bool is_private(const Directory& folder) const;

@@ -9,6 +9,7 @@
 #include "archive/link.hpp"
 #include "archive/state.hpp"
 #include "files/uncached.hpp"
+#include "folder/anchor_verdict.hpp"
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "folder/inherited_accounts.hpp"
@@ -329,16 +330,28 @@ void Folder::require_current() const {
                  advice_if_superseded());
   }
   if (!directory_.contains(behind_file) && !noted_behind()) return;
+  const std::string noted =
+      directory_.contains(behind_file) ? read_needed_file(directory_, behind_file) : "";
+  const std::string reason = noted.substr(0, noted.find('\n'));
   throw Halted(
-      fmt::format("a client or the archive has shown that {0} is an old disk. Serve the current "
+      fmt::format("a client or the archive has shown that {0} is an old disk{1}. Serve the current "
                   "one, or start a "
                   "new history by restoring a backup or with `strake adopt {0} --new-history`. If "
                   "this is the current one "
                   "after all, run `strake adopt {0} --current`",
-                  path().string()));
+                  path().string(), reason.empty() ? "" : fmt::format(" ({})", reason)));
 }
 
-void Folder::adopt(bool new_history) const {
+// A full disk must not lock out a folder that needs no new generation.
+void Folder::become_home(const std::vector<Lineage>& replaced) const try {
+  renew_lineage(directory_, origin(), replaced);
+} catch (const DiskError&) {
+  const Lineage own = lineage_of(directory_);
+  const auto is_listed = [&](const Lineage& other) { return own.continues(other.generation); };
+  if (!std::ranges::all_of(replaced, is_listed) || objection_to(*this)) throw;
+}
+
+void Folder::adopt(bool new_history, std::vector<Lineage> replaced) const {
   PosixDisk disk(directory_);
   for (const std::string& file : own_files()) {
     if (directory_.contains(file)) PrivateFile(directory_, file, O_RDONLY).force();
@@ -347,11 +360,12 @@ void Folder::adopt(bool new_history) const {
   directory_.force_path();
   const auto history = new_history ? std::optional(net::random_number()) : std::nullopt;
   const std::uint64_t found = storage::read_root(disk).identity.history;
-  if (history) {
-    std::ignore = renew_lineage(directory_, origin(),
-                                lineages_in_archive(*this, found, read_link(directory_).archive));
+  if (new_history) {
+    std::ranges::move(lineages_in_archive(*this, found, read_link(directory_).archive),
+                      std::back_inserter(replaced));
   }
   Store::adopt(disk, history);
+  if (new_history || !MemberFile::is_in(directory_)) become_home(replaced);
   // A server of 0.1 may have given an archive files, but none of this history.
   if (history && is_inherited() && !ArchiveState::is_in(directory_)) {
     ArchiveState::blank(*history).write(directory_);
@@ -364,6 +378,13 @@ void Folder::adopt(bool new_history) const {
     file.force();
   }
   if (directory_.remove(behind_file)) directory_.force();
+}
+
+std::optional<net::Address> Folder::last_announced() const try {
+  const std::string text = read_needed_file(directory_, address_file);
+  return net::Address::parse(text.substr(0, text.find('\n')));
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 std::optional<net::Address> Folder::announced() const {

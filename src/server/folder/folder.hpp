@@ -5,6 +5,7 @@
 
 #include "accounts/accounts.hpp"
 #include "files/private_file.hpp"
+#include "model/lineage.hpp"
 #include "net/url.hpp"
 
 namespace strake {
@@ -72,6 +73,8 @@ class Folder {
   // Tells other processes where the server can be reached, for as long as the result lives.
   [[nodiscard]] std::unique_ptr<PrivateFile> announce(const net::Address& address) const;
   [[nodiscard]] std::optional<net::Address> announced() const;
+  // Whether or not that server still runs. Nothing if none has.
+  [[nodiscard]] std::optional<net::Address> last_announced() const;
 
   // Records that the folder lacks acknowledged commits. From then on require_current() throws
   // Halted, so that a restart does not serve it to clients that cannot know better.
@@ -81,8 +84,9 @@ class Folder {
   [[nodiscard]] std::string advice_if_superseded() const;
   void require_current() const;
   // Lets a copy, or a folder that was marked, be served. One that keeps its history takes back the
-  // archive in which it was superseded. Throws FolderInUse or CopiedFolder.
-  void adopt(bool new_history) const;
+  // archive in which it was superseded. It gets a new generation, which also lists `replaced`,
+  // unless it stays a member. Throws FolderInUse or CopiedFolder.
+  void adopt(bool new_history, std::vector<Lineage> replaced = {}) const;
 
  private:
   [[nodiscard]] Keys read_keys(const std::string& file) const;
@@ -90,6 +94,7 @@ class Folder {
   // Throws Corrupt if it has no such keys.
   [[nodiscard]] Keys keys_of(const Accounts& accounts) const;
   void note_inheritance() const;
+  void become_home(const std::vector<Lineage>& replaced) const;
   [[nodiscard]] bool noted_behind() const;
   void take_back_archive(std::uint64_t history) const;
 

@@ -57,11 +57,6 @@ void write_copies(const Directory& database, const StoredLineage& stored) {
       (database.path() / lineage_file).string(), database.path().string()));
 }
 
-// For a generation whose list is not stored. Only a numbered one implies its own.
-Lineage lineage_implied_by(Generation generation) {
-  return generation >> 63 == 0 ? Lineage::numbered(generation) : Lineage{generation};
-}
-
 // Nothing for a single server's folder, or if the member's file is damaged.
 std::optional<Lineage> clusters_lineage(const Directory& database,
                                         const std::optional<StoredLineage>& stored) try {
@@ -77,6 +72,10 @@ std::optional<Lineage> clusters_lineage(const Directory& database,
 }
 
 }  // namespace
+
+Lineage lineage_implied_by(Generation generation) {
+  return generation >> 63 == 0 ? Lineage::numbered(generation) : Lineage{generation};
+}
 
 Lineage lineage_of(const Directory& database) {
   auto stored = either_copy(database);
@@ -110,11 +109,8 @@ void mend_lineage(const Directory& database) try {
 }
 
 Lineage draw_successor(std::span<const Lineage> known) {
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  Generation number = Lineage().successor(now / std::chrono::milliseconds(1)).generation;
-  for (const Lineage& one : known) number = std::max(number, one.generation + 1);
   // Every database's first home has generation zero.
-  Lineage next = Lineage().successor(number);
+  Lineage next = Lineage().successor(net::random_number());
   for (const Lineage& one : known) next.add_replaced(one);
   // A shorter list only leaves more to an operator. What is known at second hand goes first.
   const auto is_direct = [&](Generation listed) {

@@ -20,6 +20,8 @@ void check_lineage(const Directory& database);
 // Writes a damaged copy anew from the other, if there is room.
 void mend_lineage(const Directory& database);
 
+// For a generation whose list is not stored. Only a numbered one implies its own.
+[[nodiscard]] Lineage lineage_implied_by(Generation generation);
 // A new generation that lists all of `known`.
 [[nodiscard]] Lineage draw_successor(std::span<const Lineage> known);
 // Writes one that also lists all that the folder, and this machine's anchors of `origin`, know of.

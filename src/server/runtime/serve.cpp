@@ -98,12 +98,12 @@ constexpr Duration time_to_leave_old_archive = std::chrono::seconds(2);
 class Engine {
  public:
   Engine(const Folder& folder, const Lineage& lineage, Store& store, const StoreOptions& options,
-         std::size_t workers, ServerHealth& server_health, Alarm& alarm)
+         std::size_t workers, ServerHealth& server_health, AnchorKeeper& anchor, Alarm& alarm)
       : workers_(workers, alarm),
         host_(core_settings(folder.keys(), lineage, options), pool_bytes(options), store,
               {workers_, flush_wanted_, server_health, alarm}),
         store_threads_(store, flush_wanted_, std::bind_front(&ServiceHost::on_forced, &host_),
-                       server_health, alarm) {}
+                       server_health, anchor, alarm) {}
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
   // Commits that are in the log are forced and acknowledged before the clients are dismissed.
@@ -122,6 +122,11 @@ class Engine {
 net::Address public_address(const asio::ip::tcp::endpoint& endpoint) {
   const auto address = endpoint.address();
   return {address.is_unspecified() ? asio::ip::host_name() : address.to_string(), endpoint.port()};
+}
+
+net::Address anchored_address(const asio::ip::tcp::endpoint& endpoint) {
+  return endpoint.address().is_unspecified() ? net::Address{std::string(any_host), endpoint.port()}
+                                             : public_address(endpoint);
 }
 
 void mark_if_behind(const Folder& folder, const Alarm& alarm) {
@@ -164,11 +169,17 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
   const auto announcement = folder.announce(public_address(endpoint));
   turn = Descriptor();
 
+  AnchorKeeper anchor(folder, anchored_address(endpoint));
   spdlog::info("recovering");
   require_inherited_accounts(folder, disk);
   Store store(disk, fitted(options.store), net::random_number());
   Accounts accounts = import_accounts(folder, store);
   folder.require_keys_of(accounts);
+  if (const auto objection =
+          anchor.judge(store.history(), {store.epochs(), accounts, store.newest().commit()})) {
+    store.close();
+    refuse_old_folder(folder.directory(), *objection);
+  }
   try {
     folder.add_checksum();
   } catch (const DiskError& error) {
@@ -196,7 +207,8 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
   std::optional<StopSignals> signals;
   {
     const ArchiveWatch watch(choice, folder, store.history(), alarm, accounts);
-    const auto health = std::make_shared<ServerHealth>(folder, disk);
+    const auto health = std::make_shared<ServerHealth>(
+        folder, disk, std::bind_front(&AnchorKeeper::add_to, &anchor));
     ServerHealth& server_health = *health;
     std::optional<Archiving> archiving;
     if (archive) {
@@ -213,8 +225,9 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
     alarm.rethrow_if_sounded();
     if (archive) mark_what_archive_lacks(server_health.archive(), *archive, store);
     const Lineage lineage = lineage_of(folder.directory());
+    std::optional<AnchorKeeper::Running> anchoring;  // It outlasts the last commit.
     Engine engine(folder, lineage, store, options.store, workers_within(file_limit), server_health,
-                  alarm);
+                  anchor, alarm);
     AccountService account_service(
         folder, store, std::move(accounts), engine.host(), server_health,
         {choice, archive, options.archive_required, server_health, [&] { context.stop(); }}, alarm);
@@ -230,6 +243,8 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
     }
     Routing routing(std::move(route));
     Listener listener(context, std::move(acceptor), folder, capacity, routing);
+    anchoring.emplace(
+        anchor, [&store] { return durable_position(store, [&store] { return store.epochs(); }); });
     spdlog::info("ready on {} at commit {}, with room for {} connections",
                  net::Address{endpoint.address().to_string(), endpoint.port()}.to_string(),
                  store.newest().commit(), capacity);

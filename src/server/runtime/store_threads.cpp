@@ -19,11 +19,12 @@ constexpr std::uint64_t steps_per_report = 64;
 }  // namespace
 
 StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
-                           ServerHealth& server_health, Alarm& alarm)
+                           ServerHealth& server_health, AnchorKeeper& anchor, Alarm& alarm)
     : store_(store),
       flush_wanted_(flush_wanted),
       publish_(std::move(publish)),
       server_health_(server_health),
+      anchor_(anchor),
       alarm_(alarm) {
   const auto start = [&](const char* name, void (StoreThreads::*job)()) {
     alarm_.guard([&] {
@@ -48,13 +49,19 @@ void StoreThreads::write() {
   // It wakes several times in each force, and must not queue for a CPU (journal/39).
   net::move_to_cpu_set_aside();
   set_priority(Priority::urgent);
-  for (Time due = never; flush_wanted_.wait_until(due) && !alarm_.sounded();) due = driver_.write();
+  for (Time due = never; flush_wanted_.wait_until(due) && !alarm_.sounded();) {
+    due = driver_.write();
+    anchor_.on_progress();
+  }
   if (!alarm_.sounded()) driver_.finish();
 }
 
 void StoreThreads::index() {
   set_priority(Priority::urgent);
-  while (index_wanted_.wait()) driver_.index();
+  while (index_wanted_.wait()) {
+    driver_.index();
+    anchor_.on_progress();
+  }
 }
 
 void StoreThreads::make_room() {

@@ -5,6 +5,7 @@
 
 #include "base/alarm.hpp"
 #include "base/mutex.hpp"
+#include "runtime/anchor_keeper.hpp"
 #include "runtime/health/server_health.hpp"
 #include "runtime/threads/signal.hpp"
 #include "store/commit/log_driver.hpp"
@@ -16,7 +17,7 @@ namespace strake::server {
 class StoreThreads final : private LogDriver::Host {
  public:
   StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
-               ServerHealth& server_health, Alarm& alarm);
+               ServerHealth& server_health, AnchorKeeper& anchor, Alarm& alarm);
   StoreThreads(const StoreThreads&) = delete;
   StoreThreads& operator=(const StoreThreads&) = delete;
   // Forces what has been appended, and publishes it, before it returns.
@@ -43,6 +44,7 @@ class StoreThreads final : private LogDriver::Host {
   Signal& flush_wanted_;
   const std::function<void(Forced)> publish_;
   ServerHealth& server_health_;
+  AnchorKeeper& anchor_;
   Alarm& alarm_;
   Signal index_wanted_;
   LogDriver driver_{store_, *this};

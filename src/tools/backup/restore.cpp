@@ -4,6 +4,7 @@
 
 #include "accounts/accounts.hpp"
 #include "archive/identity.hpp"
+#include "backup/known_changes.hpp"
 #include "backup/later_changes.hpp"
 #include "backup/new_database.hpp"
 #include "backup/page_importer.hpp"
@@ -14,6 +15,15 @@ namespace strake::backup {
 namespace {
 
 constexpr std::size_t commit_bytes = limits::mib;
+
+// The same names and roles, but no key, secret or archive in common with the original.
+Credentials for_another_database(Accounts accounts) {
+  accounts.server = {};
+  accounts.archive = {};
+  for (auto& [name, account] : accounts.by_name) account = {account.role, new_salt()};
+  const Keys keys = new_keys();
+  return {keys, with_keys(std::move(accounts), keys)};
+}
 
 class Restorer {
  public:
@@ -107,7 +117,7 @@ class Restorer {
     if (accounts_->archive.path.empty()) accounts_->archive.path = absolute(archive);
   }
 
-  Restored finish() {
+  Restored finish(const RestoreOptions& options) {
     if (until_ && !arrived()) {
       throw Misuse(fmt::format("the archive ends at commit {}; give that or less to --until",
                                reached_.commit));
@@ -117,7 +127,20 @@ class Restorer {
     reached_.has_administrator = std::ranges::any_of(accounts.by_name, [](const auto& entry) {
       return entry.second.role == Role::administrator;
     });
+    if (options.trial) {
+      database_.finish(for_another_database(std::move(accounts)));
+      return reached_;
+    }
+    if (!options.until && !reached_.shortfall) {
+      const Position position{.history = backup_.inventory.history,
+                              .commit = reached_.commit,
+                              .accounts_revision = replay_.accounts().value().revision};
+      reached_.shortfall =
+          shortfall_shown_by(Anchors(accounts.server.origin, Directory(options.folder)).all(),
+                             {exporter_.lineage, position}, options.archive.has_value());
+    }
     predecessors_.lineages.push_back(exporter_.lineage);
+    std::ranges::copy(options.replaced, std::back_inserter(predecessors_.lineages));
     database_.finish(import_credentials(std::move(accounts)), predecessors_);
     return reached_;
   }
@@ -252,7 +275,7 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
                           progress);
     restorer.look_ahead(options.archive.value(), *archive);
   }
-  Restored restored = restorer.finish();
+  Restored restored = restorer.finish(options);
   if (archive && !until) {
     if (auto shortfall = shortfall_of(*archive, backup.commit().number, restored.commit)) {
       restored.shortfall = std::move(shortfall);

@@ -2,6 +2,7 @@
 #include <variant>
 
 #include "backup/dating.hpp"
+#include "model/lineage.hpp"
 
 namespace strake::backup {
 
@@ -13,6 +14,8 @@ struct RestoreOptions {
   std::filesystem::path folder;
   std::optional<std::filesystem::path> archive;
   std::optional<Until> until;  // By default, the end of the archive.
+  bool trial = false;  // It then makes another database, with keys of its own and no archive.
+  std::vector<Lineage> replaced;  // Besides those that the backup, archive and machine know of.
 };
 
 // The state that was restored, in the terms of the history that it came from.

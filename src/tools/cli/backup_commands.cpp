@@ -179,9 +179,8 @@ void take_backup(const Target& target, const std::string& destination) {
   }
 }
 
-void restore(const std::string& source, const std::string& folder,
-             const std::optional<std::string>& archive, const std::optional<std::string>& until) {
-  backup::RestoreOptions options{source, folder, archive};
+void restore(backup::RestoreOptions options, const std::optional<std::string>& until) {
+  const std::string folder = options.folder;
   if (until) options.until = parse_until(*until, options);
   const auto restored = backup::restore(options, ProgressBar("Restoring").listener());
   for (const std::string& warning : restored.warnings) {
@@ -193,11 +192,18 @@ void restore(const std::string& source, const std::string& folder,
                "administrator`\n",
                printable(folder));
   }
-  write_output(fmt::format(
-      "Restored commit {} of {} to {}, as a new history.\n"
-      "It cannot know of a change to the accounts that {}: check them with `strake user list`.\n",
-      restored.commit, backup::to_string(restored.time), printable(folder),
-      archive ? "never reached this archive" : "came after the backup"));
+  write_output(fmt::format("Restored commit {} of {} to {}, as {}.\n", restored.commit,
+                           backup::to_string(restored.time), printable(folder),
+                           options.trial ? "a trial" : "a new history"));
+  write_output(
+      options.trial
+          ? fmt::format("It is another database, with no archive. No URL of the original works "
+                        "there: `strake url {}` prints its own.\n",
+                        printable(folder))
+          : fmt::format("It cannot know of a change to the accounts that {}: check them with "
+                        "`strake user list`.\nThis restore is real: once it is served, it replaces "
+                        "the original. To rehearse, add --trial.\n",
+                        options.archive ? "never reached this archive" : "came after the backup"));
   if (restored.shortfall) throw Incomplete(*restored.shortfall);
 }
 

@@ -2,14 +2,14 @@
 #include <optional>
 #include <string>
 
+#include "backup/restore.hpp"
 #include "cli/client_commands.hpp"
 
 // The commands that copy a whole database, or check a copy.
 namespace strake::cli {
 
 void take_backup(const Target& target, const std::string& destination);
-void restore(const std::string& source, const std::string& folder,
-             const std::optional<std::string>& archive, const std::optional<std::string>& until);
+void restore(backup::RestoreOptions options, const std::optional<std::string>& until);
 void verify(const std::string& path);
 void list_losses(const Target& target, bool erase);
 void put_losses_back(const Target& target);

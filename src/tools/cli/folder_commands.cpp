@@ -1,5 +1,6 @@
 #include "cli/folder_commands.hpp"
 
+#include <charconv>
 #include <csignal>
 
 #include <spdlog/async.h>
@@ -11,8 +12,10 @@
 #include "cli/exit_codes.hpp"
 #include "cli/exit_deadline.hpp"
 #include "cli/streams.hpp"
+#include "folder/anchor_verdict.hpp"
 #include "folder/errors.hpp"
 #include "folder/folder.hpp"
+#include "folder/lineage_file.hpp"
 #include "folder/member_file.hpp"
 #include "heap/ready_memory.hpp"
 #include "net/threads.hpp"
@@ -97,6 +100,15 @@ void change_accounts(const Folder& database, const std::function<void(AccountAdm
   close("the change is made, but a restore will undo it until a server has archived it", 0);
 }
 
+// No word but a new history's excuses a missing commit.
+void warn_if_behind(const Folder& database) try {
+  const auto objection = objection_to(database);
+  if (!objection || MemberFile::is_in(database.directory())) return;
+  fmt::print(stderr, "strake: but {}. It is served there only after --new-history\n",
+             printable(objection->reason));
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): a start says what is wrong.
+}
+
 }  // namespace
 
 void init(const std::string& folder) {
@@ -135,7 +147,29 @@ void serve(const server::ServeOptions& options) {
   }
 }
 
-void adopt(const std::string& folder, bool new_history) {
+std::vector<Lineage> parse_replaced(const std::vector<std::string>& given) {
+  constexpr std::size_t digits = 2 * sizeof(Generation);
+  std::vector<Lineage> replaced;
+  for (const std::string& text : given) {
+    std::optional<Generation> generation;
+    const char* end = text.data() + text.size();
+    if (text.find("://") != std::string::npos) {
+      generation = net::Url::parse(text).cluster;
+    } else if (text.size() != digits ||
+               std::from_chars(text.data(), end, generation.emplace(), 16).ptr != end) {
+      generation.reset();
+    }
+    if (!generation) {
+      throw Misuse(
+          "--replaces needs a generation's 16 hexadecimal digits, as a client's error gives them, "
+          "or a URL that ends with them");
+    }
+    replaced.push_back(lineage_implied_by(*generation));
+  }
+  return replaced;
+}
+
+void adopt(const std::string& folder, bool new_history, const std::vector<Lineage>& replaced) {
   const Folder database(folder);
   if (new_history && MemberFile::is_in(database.directory())) {
     throw WrongFolder(fmt::format(
@@ -143,7 +177,10 @@ void adopt(const std::string& folder, bool new_history) {
         "the other members are gone for good, run `strake cluster force {0}`",
         folder));
   }
-  database.adopt(new_history);
+  if (!replaced.empty() && MemberFile::is_in(database.directory())) {
+    throw Misuse("--replaces is not for a member's folder, which has its cluster's generation");
+  }
+  database.adopt(new_history, replaced);
   if (MemberFile::is_in(database.directory())) {
     MemberFile file = MemberFile::read(database.directory());
     if (file.membership.doubt == cluster::copied_folder_doubt) file.membership.doubt.clear();
@@ -152,7 +189,7 @@ void adopt(const std::string& folder, bool new_history) {
   fmt::print(stderr, "Adopted{}. Start it with `strake serve {}`.\n",
              new_history ? ", as a new history. Take a new backup once it runs" : "",
              printable(folder));
-  if (!new_history) return;
+  if (!new_history) return warn_if_behind(database);
   fmt::print(
       stderr,
       "Any revocation or rekey that came after this copy is undone: check `strake user list {}`.\n",

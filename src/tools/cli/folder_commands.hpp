@@ -2,6 +2,7 @@
 #include <optional>
 #include <string>
 
+#include "model/lineage.hpp"
 #include "runtime/serve.hpp"
 
 // The commands that work on a database's folder.
@@ -9,7 +10,9 @@ namespace strake::cli {
 
 void init(const std::string& folder);
 void serve(const server::ServeOptions& options);
-void adopt(const std::string& folder, bool new_history);
+// Each is a generation in hexadecimal, or a URL that names one. Throws Misuse.
+[[nodiscard]] std::vector<Lineage> parse_replaced(const std::vector<std::string>& given);
+void adopt(const std::string& folder, bool new_history, const std::vector<Lineage>& replaced);
 void rekey(const std::string& folder);
 
 // Without an address, a URL has that of the folder's running server, or else the default.

@@ -50,6 +50,8 @@ struct Arguments {
 
   std::string path;
   std::optional<std::string> until;
+  std::vector<std::string> replaced;
+  bool trial = false;
 
   bool erase = false;
   bool put_back = false;
@@ -69,6 +71,14 @@ CLI::App& folder_command(CLI::App& parent, const char* name, const char* help, A
   CLI::App& command = *parent.add_subcommand(name, help);
   command.add_option("DIR", args.folder, "The database's folder")->required();
   return command;
+}
+
+CLI::Option* add_replaces_option(CLI::App& command, Arguments& args) {
+  return command
+      .add_option("--replaces", args.replaced,
+                  "Also replace this generation, of which nothing here knows")
+      ->allow_extra_args(false)
+      ->option_text("URL-OR-GENERATION");
 }
 
 void add_timeout_option(CLI::App& command, Arguments& args) {
@@ -178,7 +188,10 @@ void add_server_commands(CLI::App& app, Arguments& args) {
                                 ->description("It may lack commits, which are given up")
                                 ->disable_flag_override();
   standing.require_option(1);
-  adopting.callback([&args, new_history] { adopt(args.folder, new_history->count() > 0); });
+  add_replaces_option(adopting, args);
+  adopting.callback([&args, new_history] {
+    adopt(args.folder, new_history->count() > 0, parse_replaced(args.replaced));
+  });
 
   folder_command(app, "rekey", "Replace a stopped database's keys, and so every URL", args)
       .callback([&] { rekey(args.folder); });
@@ -440,7 +453,17 @@ void add_backup_commands(CLI::App& app, Arguments& args) {
       .add_option("--until", args.until,
                   "Stop after this commit, or at a time such as 2031-05-17T09:30Z")
       ->option_text("COMMIT-OR-TIME");
-  restoring.callback([&] { restore(args.path, args.folder, args.archive, args.until); });
+  restoring
+      .add_flag("--trial", args.trial, "Rehearse: make another database, with URLs of its own")
+      ->excludes(add_replaces_option(restoring, args));
+  restoring.callback([&] {
+    restore({.backup = args.path,
+             .folder = args.folder,
+             .archive = args.archive,
+             .trial = args.trial,
+             .replaced = parse_replaced(args.replaced)},
+            args.until);
+  });
 
   auto& checking =
       *app.add_subcommand("verify", "Check a backup, an archive or a stopped database");

@@ -8,6 +8,7 @@
 #include "cli/stopped_database.hpp"
 #include "cluster/member.hpp"
 #include "etcd/home.hpp"
+#include "folder/anchor_verdict.hpp"
 #include "folder/errors.hpp"
 #include "folder/first_start.hpp"
 #include "folder/generation.hpp"
@@ -235,6 +236,9 @@ void require_best_copy(const Folder& folder, const std::vector<server::Overview>
         "this folder is damaged, so force another member, or add --anyway if none is left: {}",
         damage.what()));
   }
+  if (const auto objection = objection_to(folder)) {
+    throw Misuse(objection->reason + ", so force another member. To give that up, add --anyway");
+  }
   const LogRank own = rank_of_log(disk);
   for (const server::Overview& overview : running) {
     for (const cluster::MemberStatus& member : overview.status.members) {
@@ -404,7 +408,11 @@ std::string init_cluster(const fs::path& folder, const net::Address& address) {
   etcd::require_installed();
   if (!exists) Folder::create(folder);
   const Folder database(folder);
-  make_first_member(database, self, migrate_current(database));
+  const StoppedDatabase::State state = migrate_current(database);
+  if (const auto objection = objection_to(database, address)) {
+    refuse_old_folder(database.directory(), *objection);
+  }
+  make_first_member(database, self, state);
   return fmt::format(
       "This is {0}. Start it with `strake serve {1}`, and then run `strake cluster join` on two "
       "more "

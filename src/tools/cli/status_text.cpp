@@ -63,6 +63,8 @@ std::string list(const Json& items, std::size_t most) {
 std::string problems_of(const Json& status) {
   std::string text;
   for (const Json& problem : status.at("problems")) text += "PROBLEM: " + cell(problem) + '\n';
+  for (const Json& note : status.value("notes", Json::array()))
+    text += "Note: " + cell(note) + '\n';
   return text;
 }
 
@@ -208,7 +210,7 @@ Json with_rates(const Json& sessions, const Json& earlier, double seconds) {
 std::string status_text(const Json& status, std::size_t rows, const Json* earlier, double seconds) {
   std::string text = problems_of(status) + Summary(status, earlier, seconds).text() + '\n';
   for (const auto& [key, listed] : status.items()) {
-    if (!listed.is_array() || key == "problems") continue;
+    if (!listed.is_array() || key == "problems" || key == "notes") continue;
     const Json items = key == "sessions" && earlier != nullptr
                            ? with_rates(listed, earlier->at("sessions"), seconds)
                            : listed;

@@ -6,7 +6,9 @@
 
 #include "cli/streams.hpp"
 #include "core/claims/check_out_page.hpp"
+#include "folder/anchor_verdict.hpp"
 #include "folder/inherited_accounts.hpp"
+#include "folder/lineage_file.hpp"
 #include "net/crypto.hpp"
 #include "runtime/archive/archive_reading.hpp"
 
@@ -42,6 +44,10 @@ StoppedDatabase::StoppedDatabase(Folder folder, Descriptor turn)
       archive_(folder_, store_.history(), accounts_) {
   store_.tail().keep_log(archive_.place() || archive_.doubt());
   folder_.directory().force_path();  // It may just have been renamed.
+  if (const auto objection = objection_to(copy_state(folder_.directory(), store_), anchors())) {
+    store_.close();
+    refuse_old_folder(folder_.directory(), *objection);
+  }
 }
 
 AccountAnswer StoppedDatabase::carry_out(const AccountRequest& request) {
@@ -115,6 +121,23 @@ void StoppedDatabase::log(const AccountRecord& record) {
                                 error.what()));
   }
   apply_record(accounts_, record);
+  raise_anchors();
+}
+
+std::vector<Anchor> StoppedDatabase::anchors() const {
+  const auto address = last_anchored_address(folder_);
+  if (!address) return {};
+  return Anchors(accounts_.server.origin, folder_.directory()).at(*address);
+}
+
+// Only for a folder that has served, so that a copy that never does cannot outrank its original.
+void StoppedDatabase::raise_anchors() const try {
+  for (Anchor& anchor : anchors()) {
+    if (anchor.evidence.lineage.generation != lineage_of(folder_.directory()).generation) continue;
+    anchor.evidence.position.accounts_revision = accounts_.revision;
+    const AnchorFile raised(std::move(anchor));
+  }
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next start raises them.
 }
 
 void StoppedDatabase::close(const server::OnUnarchived& on_unarchived) {

@@ -2,6 +2,7 @@
 #include <strake/check_out.hpp>
 
 #include "accounts/account_request.hpp"
+#include "folder/anchor.hpp"
 #include "folder/folder.hpp"
 #include "runtime/archive/archive_hooks.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -41,6 +42,9 @@ class StoppedDatabase {
 
  private:
   void log(const AccountRecord& record);
+  // Those of the address at which the folder was last started.
+  [[nodiscard]] std::vector<Anchor> anchors() const;
+  void raise_anchors() const;
 
   Descriptor turn_;
   Folder folder_;

@@ -31,6 +31,7 @@ struct HostReport {
   // What an operator should act on. Whatever a user has named must be in double quotes, by which
   // /health leaves it out.
   std::vector<std::string> problems;
+  std::vector<std::string> notes;  // What an operator should know, though the server is healthy.
   Latencies flushes;
   Latencies worker_waits;  // Of requests that have arrived, until a worker takes them up.
   std::vector<Threads> threads;

@@ -111,6 +111,16 @@ void MemberHost::stop() {
 
 void MemberHost::finish() { store_.finish(); }
 
+std::optional<DurablePosition> MemberHost::position_to_anchor() {
+  if (!has_taken_part_) {
+    const cluster::Status now = status();
+    const auto own = std::ranges::find(now.members, self_, &cluster::MemberStatus::address);
+    has_taken_part_ = serving_primary(now) && own != now.members.end() && own->doubt.empty() &&
+                      cluster::has_open_store(own->role);
+  }
+  return has_taken_part_ ? store_.durable_position() : std::nullopt;
+}
+
 void MemberHost::hand_over() {
   const auto refused = std::make_shared<std::atomic<bool>>(false);
   post([this, refused](Time now) { *refused = member_->switch_over({}, now).has_value(); });
@@ -150,6 +160,7 @@ std::optional<std::string> MemberHost::status_json() {
 void MemberHost::add_to(core::HostReport& report) {
   const MutexLock lock(mutex_);
   report.metrics_address = metrics_address_;
+  resources_.anchor.add_to(report);
   std::ranges::move(problems_in(status_), std::back_inserter(report.problems));
   lookout_.add_problems_to(report.problems);
 }

@@ -25,6 +25,8 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void start(std::string metrics_address);
   // As `strake status --json`, with the cluster's status under "cluster".
   [[nodiscard]] std::optional<std::string> status_json();
+  // For the anchor's thread. Nothing until it has first served, or followed a primary that does.
+  [[nodiscard]] std::optional<DurablePosition> position_to_anchor();
   // If it is the primary and a standby can take over, waits briefly for that.
   void hand_over();
   // Ends all of its threads.
@@ -121,6 +123,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   Links links_;
   etcd::Keeper keeper_;
   std::unique_ptr<cluster::Member> member_;
+  bool has_taken_part_ = false;  // For position_to_anchor().
   bool dissolved_ = false;
   Time granted_elsewhere_until_;
   std::optional<FirstStart> first_start_;  // Until its store has first been opened.

@@ -23,7 +23,7 @@ MemberStore::MemberStore(const MemberResources& resources, AsMember how,
     if (ServiceHost* const served = served_by_) served->on_forced(std::move(forced));
   };
   threads_ = std::make_unique<StoreThreads>(store_, flush_wanted_, publish, *server_health_,
-                                            resources.alarm);
+                                            resources.anchor, resources.alarm);
 }
 
 void MemberStore::follow_archive() {

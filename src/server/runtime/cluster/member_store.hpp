@@ -14,6 +14,7 @@ struct MemberResources {
   WatchedDisk& disk;
   Workers& workers;
   Alarm& alarm;
+  AnchorKeeper& anchor;
   const Lineage lineage;  // The folder's.
   std::shared_ptr<ArchiveChoice> archive;
 };

@@ -62,9 +62,11 @@ void serve_member(const ServeOptions& options, const Folder& folder, Descriptor 
   const std::size_t capacity = connections_within(file_limit);
   Listener listener(context, std::move(acceptor), folder, capacity, routing,
                     std::clamp<std::size_t>(net::cpu_share(), 1, most_listener_helpers));
+  AnchorKeeper anchor(folder, address);
   const MemberResources resources{
-      options, folder, disk, workers, alarm, lineage_of(folder.directory()), archive};
+      options, folder, disk, workers, alarm, anchor, lineage_of(folder.directory()), archive};
   MemberHost member(resources, file, routing, listener, stop);
+  const AnchorKeeper::Running anchoring(anchor, [&member] { return member.position_to_anchor(); });
   {
     const Monitor monitor(options.metrics, [&] { return member.status_json(); });
     spdlog::info("metrics on http://{}/metrics", monitor.address().to_string());

@@ -5,6 +5,7 @@
 
 #include "core/sessions/history_signer.hpp"
 #include "core/status.hpp"
+#include "folder/member_file.hpp"
 #include "net/crypto.hpp"
 #include "store/replica/replica.hpp"
 
@@ -44,6 +45,13 @@ void StoreHost::change_route(std::function<void(Routing::State&)> change) {
   });
 }
 
+void StoreHost::heed_anchor(std::uint64_t history, const LogOutline& log) {
+  if (const auto objection = resources_.anchor.judge(history, log)) {
+    owner_.tell([reason = objection->reason, has_store = opened() != nullptr](
+                    Member& member, Time) { member.on_old_disk(reason, has_store); });
+  }
+}
+
 void StoreHost::open(AsMember how) {
   in_turn([this, how] {
     try {
@@ -51,12 +59,16 @@ void StoreHost::open(AsMember how) {
           std::make_unique<MemberStore>(resources_, how, std::bind_front(&Owner::add_to, &owner_));
       const MutexLock lock(mutex_);
       open_ = std::move(store);
-    } catch (const std::exception&) {
+    } catch (const std::exception& failure) {
+      if (dynamic_cast<const NotFound*>(&failure) != nullptr) {
+        heed_anchor(MemberFile::read(resources_.folder.directory()).membership.history, {});
+      }
       return owner_.tell([error = std::current_exception()](Member& member, Time now) {
         member.on_no_store(error, now);
       });
     }
     spdlog::info("recovered to commit {}", opened()->store().newest().commit());
+    heed_anchor(opened()->store().history(), opened()->store().replica().log().outline());
     owner_.tell(
         [&store = opened()->store()](Member& member, Time now) { member.on_opened(store, now); });
   });
@@ -190,6 +202,13 @@ std::vector<std::string> StoreHost::problems() {
 void StoreHost::follow_archive() {
   const MutexLock lock(mutex_);
   if (open_) open_->follow_archive();
+}
+
+std::optional<DurablePosition> StoreHost::durable_position() {
+  const MutexLock lock(mutex_);
+  if (!open_) return std::nullopt;
+  Store& store = open_->store();
+  return server::durable_position(store, [&store] { return store.replica().pages().epochs(); });
 }
 
 void StoreHost::note_backup(CommitNumber commit) {

@@ -46,6 +46,7 @@ class StoreHost {
   [[nodiscard]] bool accepts_account(const protocol::Hello& hello);
   [[nodiscard]] std::vector<std::string> problems();
   void follow_archive();
+  [[nodiscard]] std::optional<DurablePosition> durable_position();
   void note_backup(CommitNumber commit);
   // As `strake status --json`. Nothing if the core does not answer.
   [[nodiscard]] std::optional<std::string> status_json();
@@ -58,6 +59,7 @@ class StoreHost {
  private:
   void in_turn(std::function<void()> step);
   void change_route(std::function<void(Routing::State&)> change);
+  void heed_anchor(std::uint64_t history, const LogOutline& log);
   void stop_admitting();
   void dismiss_clients();
   // `open_` without the mutex. Only steps change it, so this is for them, for the member's thread

@@ -10,6 +10,9 @@
 namespace strake::storage {
 namespace {
 
+// While it exists, halves of two parts that were copied together are being replaced.
+constexpr const char* pairing_file = "state/pairing";
+
 struct Half {
   std::string part;
   std::uint64_t number = 0;
@@ -44,9 +47,14 @@ bool replace_half(Disk& disk, const Half& from, const Half& to) {
   return true;
 }
 
+bool is_being_paired(Disk& disk) {
+  return std::ranges::count(disk.list(state_folder), pairing_file) > 0;
+}
+
 }  // namespace
 
 bool were_copied_together(Disk& disk) {
+  if (is_being_paired(disk)) return true;
   const std::vector<Half> state = halves_in(disk, state_folder);
   const std::vector<Half> pages = halves_in(disk, PageFile::folder);
   const auto fits = [&](const Half& half) {
@@ -57,7 +65,8 @@ bool were_copied_together(Disk& disk) {
 }
 
 bool is_paired(Disk& disk) {
-  return halves_in(disk, state_folder).size() == 1 && were_copied_together(disk);
+  return !is_being_paired(disk) && halves_in(disk, state_folder).size() == 1 &&
+         were_copied_together(disk);
 }
 
 bool was_ever_paired(Disk& disk) { return halves_in(disk, state_folder).front().exists(); }
@@ -95,12 +104,19 @@ void confirm_pair(Disk& disk) {
 }
 
 void pair_anew(Disk& disk) {
+  if (halves_in(disk, state_folder).size() > 1 && !is_being_paired(disk) &&
+      were_copied_together(disk) && disk.create(pairing_file)) {
+    disk.force_folder(state_folder);
+  }
   for (const char* part : {PageFile::folder, state_folder}) {
     for (const Half& half : halves_in(disk, part)) {
       if (half.exists()) disk.remove(half.name());
     }
   }
   confirm_pair(disk);
+  if (!is_being_paired(disk)) return;
+  disk.remove(pairing_file);
+  disk.force_folder(state_folder);
 }
 
 }  // namespace strake::storage
