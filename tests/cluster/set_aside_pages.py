@@ -23,10 +23,10 @@ from operating import flip, stop_with_pages_stored
 PART = b"a confirmed part"
 
 
-def readable_only_on_a_standby(others_disks=None):
-    """Nothing has read the page since it healed, so no other member has been given it."""
+def with_a_page_set_aside(others_disks=None):
+    """Gives the cluster, the part, and what heals the first member's image of its page."""
     cluster = Cluster()
-    first, joiner = cluster.machines[:2]
+    first = cluster.machines[0]
     for machine in cluster.others(first) if others_disks else []:
         machine.folder = (
             mount(machine.name, "-t", "tmpfs", "-o", f"size={others_disks}", "small") / "db"
@@ -40,8 +40,14 @@ def readable_only_on_a_standby(others_disks=None):
     server.start()
     require("set aside" in succeed(server.cli("lost", "--erase")), "a page that is set aside")
     server.stop()
-    cluster.grow(cluster.begin())
-    flip(images, *places)
+    return cluster.grow(cluster.begin()), part, lambda: flip(images, *places)
+
+
+def readable_only_on_a_standby(others_disks=None):
+    """Nothing has read the page since it healed, so no other member has been given it."""
+    cluster, part, heal = with_a_page_set_aside(others_disks)
+    first, joiner = cluster.machines[:2]
+    heal()
     cluster.switch_over("--to", joiner.name)
     cluster.await_whole()
     return cluster, first, part
@@ -123,9 +129,7 @@ def test_that_standby_is_replaced_once_the_page_has_been_listed():
 
 
 def test_a_page_that_no_member_can_read_does_not_prevent_dissolving():
-    cluster, standby, _ = readable_only_on_a_standby()
-    images = standby.folder / "pages/images"
-    flip(images, images.read_bytes().index(PART))
+    cluster, _, _ = with_a_page_set_aside()
     survivor = cluster.dissolve()
     survivor.flags = ["--listen", survivor.address]
     survivor.start()
