@@ -124,26 +124,18 @@ public unsafe partial class View
         ScanDifferences(strake_changed_names, from, ToKeyDifference);
 
     private static KeyDifference ToKeyDifference(strake_difference next) =>
-        new(CopyOf(next.key), next.before.OrNull(), next.after.OrNull(), (DifferenceKind)next.kind);
+        new(Arguments.Copy(next.key), next.before.OrNull(), next.after.OrNull(), (DifferenceKind)next.kind);
 
     private Scan<T> ScanDifferences<T>(OpenDifferences open, Revision from, Func<strake_difference, T> convert)
         where T : struct
     {
         Arguments.NotNull(from, nameof(from));
-        return new(handle, Open, Step);
+        return new(handle, Open, scan => new DifferenceCursor<T>(scan, convert));
 
         ErrorCode Open(nint txn, nint* scan)
         {
             using var pinned = new PinnedRevision(from);
             return open(txn, &pinned.Value, scan);
-        }
-
-        bool Step(Handle scan, out T difference)
-        {
-            strake_difference* next;
-            scan.Check(strake_scan_next_difference(scan.Raw, &next));
-            difference = next != null ? convert(*next) : default;
-            return next != null;
         }
     }
 }

@@ -1,4 +1,3 @@
-using System.Collections;
 using System.Text;
 
 namespace Strake;
@@ -10,7 +9,13 @@ public readonly struct Entry
     private readonly Handle scan;
     private readonly long stamp;
 
-    internal Entry(strake_entry entry, Handle scan) => (Id, bytes, this.scan, stamp) = (new(entry.id), entry.bytes, scan, scan.Stamp);
+    internal Entry(ObjectId id, strake_bytes bytes, Handle scan, long stamp)
+    {
+        Id = id;
+        this.bytes = bytes;
+        this.scan = scan;
+        this.stamp = stamp;
+    }
 
     /// <summary>The object's id.</summary>
     public ObjectId Id { get; }
@@ -101,12 +106,7 @@ public unsafe partial class View
     public IEnumerable<Entry> Scan(FileId file, ObjectId after = default) => new Scan<Entry>(
         handle,
         (txn, scan) => after == default ? strake_scan_file(txn, file, scan) : strake_scan_file_after(txn, file, after, scan),
-        (Handle scan, out Entry entry) =>
-        {
-            strake_entry* next = NextEntry(scan);
-            entry = next != null ? new(*next, scan) : default;
-            return next != null;
-        });
+        scan => new FileCursor(scan));
 
     /// <summary>The index's keys, in order. By default, all of them.</summary>
     /// <exception cref="NotFoundException">The index does not exist.</exception>
@@ -125,63 +125,8 @@ public unsafe partial class View
     public IEnumerable<Binding<IndexId>> Indexes(KeyRange? range = null, Order order = Order.Ascending) =>
         ScanKeys(strake_scan_indexes, range, order, id => new IndexId((uint)id));
 
-    private static strake_entry* NextEntry(Handle scan)
-    {
-        strake_entry* next;
-        scan.Check(strake_scan_next(scan.Raw, &next));
-        return next;
-    }
-
-    private static byte[] CopyOf(strake_bytes key) => new Region(key.data, (int)key.size).ToArray();
-
     private Scan<Binding<TId>> ScanKeys<TId>(OpenKeys open, KeyRange? range, Order order, Func<ulong, TId> toId) => new(
         handle,
         (txn, scan) => (range ?? KeyRange.All).Lend(order, keys => open(txn, keys, scan)),
-        (Handle scan, out Binding<TId> binding) =>
-        {
-            strake_entry* next = NextEntry(scan);
-            binding = next != null ? new(CopyOf(next->bytes), toId(next->id)) : default;
-            return next != null;
-        });
-}
-
-internal sealed unsafe class Scan<T>(Handle transaction, Scan<T>.Open open, Scan<T>.Step step) : IEnumerable<T>
-{
-    public delegate ErrorCode Open(nint txn, nint* scan);
-
-    public delegate bool Step(Handle scan, out T entry);
-
-    public IEnumerator<T> GetEnumerator()
-    {
-        nint scan;
-        transaction.Check(open(transaction.Raw, &scan));
-        return new Enumerator(transaction, Handle.Borrow("scan", scan, transaction), step);
-    }
-
-    IEnumerator IEnumerable.GetEnumerator() => GetEnumerator();
-
-    // The library closes a scan with its transaction, so this needs no finalizer.
-    private sealed class Enumerator(Handle transaction, Handle scan, Step step) : IEnumerator<T>
-    {
-        private T current = default!;
-
-        public T Current => current;
-
-        object? IEnumerator.Current => current;
-
-        public bool MoveNext()
-        {
-            _ = transaction.Raw;
-            scan.RevokeBytes();
-            return step(scan, out current);
-        }
-
-        public void Reset() => throw new NotSupportedException("Enumerate the scan again.");
-
-        public void Dispose()
-        {
-            if (scan.IsOpen && transaction.IsOpen) strake_close(scan.Raw);
-            scan.Close();
-        }
-    }
+        scan => new KeyCursor<TId>(scan, toId));
 }

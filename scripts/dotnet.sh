@@ -24,6 +24,8 @@ need_dotnet() {
   export DOTNET_NOLOGO=1 DOTNET_CLI_TELEMETRY_OPTOUT=1 DOTNET_GENERATE_ASPNET_CERTIFICATE=0
   export DOTNET_CLI_WORKLOAD_UPDATE_NOTIFY_DISABLE=1 DOTNET_SYSTEM_GLOBALIZATION_INVARIANT=1
   PATH=$DOTNET_ROOT:$PATH
+  # Its first command sets up folders, and fails if another is doing that.
+  flock "$tools/dotnet.lock" dotnet nuget list source >/dev/null
 }
 
 # msbuild COMMAND PROJECT [OPTION...]: it leaves no server running, and prints only what is wrong.

@@ -17,6 +17,8 @@ internal static unsafe class Arguments
         return copy;
     }
 
+    public static byte[] Copy(strake_bytes bytes) => new Region(bytes.data, (int)bytes.size).ToArray();
+
     public static strake_bytes Pinned(byte* data, int size) => new() { data = data, size = (nuint)size };
 
     public static ulong Positive(long value, string parameter) =>

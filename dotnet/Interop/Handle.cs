@@ -7,25 +7,27 @@ namespace Strake.Interop;
 internal sealed class Handle
 {
     private readonly string kind;
-    private readonly Handle? source; // Kept alive, since closing it would cancel this one's calls.
     private readonly Owned? owned;
     private nint raw;
     private long revocations;
 
     private Handle(string kind, nint raw, Handle? source, Owned? owned) =>
-        (this.kind, this.raw, this.source, this.owned) = (kind, raw, source, owned);
+        (this.kind, this.raw, Source, this.owned) = (kind, raw, source, owned);
 
     public static Handle Own(string kind, nint raw, Handle? source) => new(kind, raw, source, new Owned(raw));
 
     // For one that the library closes.
     public static Handle Borrow(string kind, nint raw, Handle source) => new(kind, raw, source, null);
 
+    // What it came from. That is kept alive, since closing it would cancel this one's calls.
+    public Handle? Source { get; }
+
     public bool IsOpen => raw != 0;
 
     public nint Raw => raw != 0 ? raw : ThrowDisposed();
 
     // Changes whenever the memory that the library has lent through this handle may have gone.
-    public long Stamp => revocations + (source?.revocations ?? 0);
+    public long Stamp => revocations + (Source?.revocations ?? 0);
 
     public void RevokeBytes() => revocations++;
 

@@ -3,7 +3,8 @@ using static Fixture;
 // Threads that edit parts and roll up their weight while run.py kills servers. Other crowds share the parts.
 //
 // A part holds its weight as text, as examples/Weights.cs expects, and one object holds the total. For each line of
-// input this answers once every thread has done more work. At the end it prints the weight that it has added.
+// input this answers once it has a new session, and every thread has done more work. At the end it prints the weight
+// that it has added.
 internal sealed class Crowd
 {
     private const int Parts = 200, FirstWeight = 1000, Editors = 3, StepsBetweenFaults = 10;
@@ -19,13 +20,14 @@ internal sealed class Crowd
     {
         (block, total) = db.Update(FindOrLoad);
         List<Task> threads = [Start(Audit), Start(Follow), .. Enumerable.Range(2, Editors).Select(slot => Start(() => Edit(slot)))];
-        while (Console.ReadLine() != null)
+        for (long sessions = 0; Console.ReadLine() != null;)
         {
             long[] before = [.. steps];
+            long FewestSteps() => before.Select((count, slot) => Volatile.Read(ref steps[slot]) - count).Min();
             Await(() => threads.Any(thread => thread.IsFaulted) ||
-                        before.Select((count, slot) => Volatile.Read(ref steps[slot]) - count).Min() >= StepsBetweenFaults);
+                        (FewestSteps() >= StepsBetweenFaults && db.Counters.Sessions > sessions));
             threads.Find(thread => thread.IsFaulted)?.Wait();
-            Console.WriteLine($"sessions {db.Counters.Sessions}");
+            Console.WriteLine($"sessions {sessions = db.Counters.Sessions}");
         }
         stopping = true;
         Finish(Task.WhenAll(threads));

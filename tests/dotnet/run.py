@@ -10,8 +10,9 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from runtimes import BUILD, HANG_TIME, RUNTIMES, as_plug_in, on_linux, on_windows, own_wine
-from servers import DIES_WITH_US, Cluster, Server, attempt, strake
+from processes import DIES_WITH_US, HANG_TIME, attempt
+from runtimes import BUILD, RUNTIMES, as_plug_in, on_linux, on_windows, own_wine
+from servers import Cluster, Server, strake
 
 
 class Program:

@@ -6,30 +6,13 @@ import random
 import signal
 import socket
 import subprocess
-import time
 from pathlib import Path
 
-from runtimes import BIN, HANG_TIME
+from processes import DIES_WITH_US, HANG_TIME, attempt, wait_until
+from runtimes import BIN
 
 STRAKE = BIN / "strake"
-DIES_WITH_US = ("setpriv", "--pdeathsig", "KILL")
 PORT_IN_USE = 17
-
-
-def attempt(*command, **variables):
-    """The exit code of a command, and all that it printed."""
-    done = subprocess.run(
-        [*DIES_WITH_US, *command],
-        input="",
-        env={**os.environ, **variables},
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        encoding="utf-8",
-        errors="replace",
-        timeout=HANG_TIME,
-        check=False,
-    )
-    return done.returncode, done.stdout.strip()
 
 
 def strake(*arguments, text="", **variables):
@@ -39,14 +22,6 @@ def strake(*arguments, text="", **variables):
     done = subprocess.run([STRAKE, *arguments], input=text, env=environment, check=False, **options)
     assert done.returncode == 0, f"strake {arguments}: {done.stdout}{done.stderr}"
     return done.stdout.strip()
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + HANG_TIME
-    while not (result := condition()):
-        assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.02)
-    return result
 
 
 class Server:

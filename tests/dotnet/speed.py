@@ -7,10 +7,15 @@ import sys
 import tempfile
 from pathlib import Path
 
+from processes import attempt
 from runtimes import BIN, BUILD, ROOT, on_linux, on_mono, on_windows, own_wine
-from servers import Server, attempt
+from servers import Server
 
-FOLDERS = {"LD_LIBRARY_PATH": str(BIN / "../lib"), "WINEPATH": str(BUILD / "strake/bin")}
+VARIABLES = {
+    "LD_LIBRARY_PATH": str(BIN / "../lib"),
+    "WINEPATH": str(BUILD / "strake/bin"),
+    "DOTNET_TC_CallCountingDelayMs": "0",  # On one CPU, .NET would wait a second to optimize.
+}
 
 
 def output_of(*command, **variables):
@@ -37,7 +42,7 @@ def measure(folder):
             server = Server(Path(home, "db"))
             try:
                 server.start()
-                lines = output_of(*command, STRAKE_URL=server.url, **FOLDERS).splitlines()
+                lines = output_of(*command, STRAKE_URL=server.url, **VARIABLES).splitlines()
             finally:
                 server.close()
         columns[name] = dict(line.split("\t") for line in lines)

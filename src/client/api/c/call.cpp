@@ -37,7 +37,7 @@ class CallsLink final : public api::WrappedLink {
 }  // namespace
 
 Call::~Call() {
-  current_ = outer_;
+  thread_.call = outer_;
   while (pins_ > 0) {
     if (auto closed = handles::unpin(*pinned_[--pins_])) end(std::move(closed));
   }
@@ -45,7 +45,7 @@ Call::~Call() {
 
 bool Call::is_giving_up() {
   if (ending_by_ != never) return LeaseClock::now() >= ending_by_;
-  gave_up_ |= cancellation_ != nullptr && !handles::is_open(cancellation_);
+  gave_up_ |= thread_.cancellation != nullptr && !handles::is_open(thread_.cancellation);
   for (std::size_t i = 0; i < pins_; ++i) {
     gave_up_ |= handles::resource_in(*pinned_[i]).is_cancelled();
   }

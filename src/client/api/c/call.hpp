@@ -17,14 +17,14 @@ namespace strake::c {
 // strake_cancellation. It then gives up as at a timeout, which the library handles at every wait.
 class Call {
  public:
-  Call() : outer_(std::exchange(current_, this)) {}
+  Call() : outer_(std::exchange(thread_.call, this)) {}
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
   ~Call();
 
-  [[nodiscard]] static Call& current() { return *current_; }
+  [[nodiscard]] static Call& current() { return *this_thread_.call; }
   // Makes this thread's later calls obey the cancellation with this handle, or none for null.
-  static void obey(const void* cancellation) { cancellation_ = cancellation; }
+  static void obey(const void* cancellation) { this_thread_.cancellation = cancellation; }
 
   // What the handle stands for. Throws Misuse.
   template <class T>
@@ -54,10 +54,13 @@ class Call {
   static void end(std::unique_ptr<Resource> resource) noexcept;
 
  private:
-  // NOLINTBEGIN(readability-identifier-naming)
-  static inline thread_local Call* current_ = nullptr;
-  static inline thread_local const void* cancellation_ = nullptr;
-  // NOLINTEND(readability-identifier-naming)
+  struct Thread {
+    Call* call;
+    const void* cancellation;
+  };
+
+  static inline thread_local Thread this_thread_{};  // NOLINT(readability-identifier-naming)
+  Thread& thread_ = this_thread_;  // Found once, since on Windows that costs a quarter of a read.
   Call* outer_;
   std::array<handles::Slot*, 2> pinned_{};
   std::size_t pins_ = 0;
