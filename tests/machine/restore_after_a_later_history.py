@@ -39,6 +39,15 @@ def test_that_has_none():
     assert part_in("second") == "old"
 
 
+def test_that_was_only_adopted():
+    (server := archived()).stop()
+    succeed(cli("adopt", server.folder, "--new-history"))
+    server.start()
+    server.stop()
+    done = restore("second")
+    assert (done.returncode, done.stderr) == (0, ""), done
+
+
 def test_that_the_database_went_back_from():
     without_anchors()
     earlier = replace_by_a_restore(server := archived())

@@ -437,6 +437,20 @@ TEST_F(Takeover, MH5OutlastsThePruningOfAReplacedHistory) {
   expect_refusal(server, halted, "went on as history " + newest);
 }
 
+TEST_F(Takeover, ByACopyOfOneHistoryWaitsForTheOriginalToStopAndThenBarsIt) {
+  server.stop();
+  fs::copy(server.folder(), later.folder(), fs::copy_options::recursive);
+  server.start();
+  ASSERT_TRUE(healthy());
+  ASSERT_THAT(run_strake({"adopt", later.folder(), "--current"}), succeeds());
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(later, copied_folder, "is running"));
+  EXPECT_TRUE(healthy());
+  server.stop();
+  later.start();
+  later.stop();
+  expect_refusal(server, halted, "went on in another folder");
+}
+
 TEST_F(Takeover, IsMadeByARestoreThatCommitsNothing) {
   server.stop();
   restore_later();

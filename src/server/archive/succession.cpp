@@ -85,6 +85,7 @@ std::optional<PrivateFile> shut_out(const Directory& archive, std::uint64_t hist
 void replace_rivals(const Directory& archive, const std::set<std::uint64_t>& rivals,
                     const Pedigree& own) {
   std::vector<std::optional<PrivateFile>> locks;
+  locks.reserve(rivals.size());
   for (const std::uint64_t history : rivals) locks.push_back(shut_out(archive, history));
   const Tenures tenures(archive, own.history, own.origin);  // Another may have been quicker.
   judge_by_tenures(archive, tenures, own);

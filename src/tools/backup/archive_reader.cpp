@@ -373,8 +373,9 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     const auto own = header(files[i]);
     if (const CommitNumber start = start_of(files[i], own); start > reached.number) {
       reader.reset();
-      if (rest_is_elsewhere() || is_unborn(files[i], own)) continue;
-      if (!own && was_passed_blank(files.subspan(i), reached.number)) continue;
+      if (rest_is_elsewhere() || is_unborn(files[i], own) ||
+          was_passed_blank(files.subspan(i), reached.number))
+        continue;
       report_gap(files.first(i + 1), reached.number, start);
     }
     require_checked_join(own, reached, path_of(files[i]));
@@ -440,7 +441,7 @@ bool ArchiveReader::is_unborn(CommitNumber file, const std::optional<ArchiveHead
 // name is no evidence of commits, since each backup moves the names on.
 bool ArchiveReader::was_passed_blank(std::span<const CommitNumber> files,
                                      CommitNumber reached) const {
-  if (!one_stands_alone(files.subspan(1), reached)) return false;
+  if (header(files[0]) || !one_stands_alone(files.subspan(1), reached)) return false;
   const auto next = header(files[1]);
   if (next && next->previous && next->previous->was_read()) return false;
   try {

@@ -34,6 +34,27 @@ bool has_only_a_restore(const ArchiveReader& other) {
   return other.end() && other.first_epoch() == other.end()->through.epoch;
 }
 
+// An adoption keeps the numbers and the epochs of its commits.
+bool has_only_an_adoption(const ArchiveReader& other, const ArchiveReader& source,
+                          CommitNumber last) {
+  if (!other.end() || !source.end()) return false;
+  const CommitId ended = other.end()->through;
+  return ended.number == last && ended.epoch != 0 && ended.epoch == source.end()->through.epoch &&
+         ended.number <= source.end()->through.number;
+}
+
+// How many generations the history has replaced, if it has a tenure that the backup does not list.
+std::optional<std::size_t> depth_past(const Manifest& backup, std::uint64_t history,
+                                      const Tenures& tenures) {
+  const Lineage backed_up = exporter_of(backup.inventory.credentials.value()).lineage;
+  std::optional<std::size_t> depth;
+  for (const Tenure& tenure : tenures.all()) {
+    if (tenure.history != history || backed_up.replaces(tenure.lineage.generation)) continue;
+    depth = std::max(depth.value_or(0), tenure.lineage.replaced.size());
+  }
+  return depth;
+}
+
 // Release 0.3 let a trial into the archive, and recorded nothing. It shows by its source going on,
 // both past the commit that was restored and past all that the trial did.
 bool was_outlived(const Directory& archive, const ArchiveReader& trial, const Accounts& accounts,
@@ -50,6 +71,17 @@ bool was_outlived(const Directory& archive, const ArchiveReader& trial, const Ac
   } catch (const Error&) {
     return false;  // Its revocations are then kept.
   }
+}
+
+// Whether the database went back from the `other` history.
+bool was_given_up(const Directory& archive, const Tenures& tenures, const ArchiveReader& other,
+                  const std::optional<Accounts>& accounts, const ArchiveReader& own) {
+  if (tenures.has(other.history())) return tenures.went_back_from(other.history());
+  // A history with a tenure has had the archive since any that has none.
+  return tenures.has(own.history()) ||
+         earlier_takeovers::was_given_up(archive, Pedigree::of(other.history(), accounts),
+                                         own.history()) ||
+         (accounts && was_outlived(archive, other, *accounts, own));
 }
 
 bool has_readable_part(const std::filesystem::path& archive, std::uint64_t history) try {
@@ -164,6 +196,28 @@ void LaterChanges::name_missing_successors(const Tenures& tenures) {
   }
 }
 
+// Says whether the history has a commit that is later than the backup, as all are if it `follows`.
+bool LaterChanges::note_commits(const ArchiveReader& other, const ArchiveReader& own, bool follows,
+                                bool given_up) {
+  const auto last = other.last_commit();
+  if (!last || (!follows && last->time <= backup_.taken)) return false;
+  const std::string name = history_folder_name(other.history());
+  const bool only_restored = backup_.inventory.commit > 0 && has_only_a_restore(other);
+  if (!only_restored && !has_only_an_adoption(other, own, last->number)) {
+    histories_.push_back(
+        fmt::format("the database went on as history {}, to its commit {} of {}. This restore "
+                    "lacks those commits, which only a backup of that history gives",
+                    name, last->number, to_string(last->time)));
+    lacks_commits_ |= !given_up;
+  } else if (!given_up && other.shortfall(last->number)) {
+    histories_.push_back(fmt::format(
+        "the database went on as history {}, whose commits may not have reached the archive",
+        name));
+    lacks_commits_ = true;
+  }
+  return true;
+}
+
 // Nothing unless it is a later history of this database.
 std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& other,
                                                         const ArchiveReader& own,
@@ -173,52 +227,25 @@ std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& oth
   const bool has_tenure = tenures.has(other.history());
   if (!has_tenure && first && !are_related(*first, accounts_)) return std::nullopt;
   note_predecessor(other.history());
-  const Lineage backed_up = exporter_of(backup_.inventory.credentials.value()).lineage;
-  std::optional<std::size_t> depth;
-  for (const Tenure& tenure : tenures.all()) {
-    if (tenure.history != other.history() || backed_up.replaces(tenure.lineage.generation))
-      continue;
-    depth = std::max(depth.value_or(0), tenure.lineage.replaced.size());
-  }
+  const auto depth = depth_past(backup_, other.history(), tenures);
   if (has_tenure && !depth) return std::nullopt;
 
   std::vector<std::string> doubts;
   const auto newest = newest_accounts(other, {}, doubts);
   const std::string name = history_folder_name(other.history());
-  // Of two histories, one with a tenure has had the archive since any that has none.
-  const bool given_up =
-      has_tenure
-          ? tenures.went_back_from(other.history())
-          : tenures.has(own.history()) ||
-                earlier_takeovers::was_given_up(
-                    Directory(archive_), Pedigree::of(other.history(), newest), own.history()) ||
-                (newest && was_outlived(Directory(archive_), other, *newest, own));
+  const bool given_up = was_given_up(Directory(archive_), tenures, other, newest, own);
   const bool follows = has_tenure || (newest && was_restored_past(*newest, backup_.inventory));
-  std::optional<ArchiveReader::DatedCommit> last;
+  bool went_on = false;
   try {
-    last = other.last_commit();
+    went_on = note_commits(other, own, follows, given_up);
   } catch (const Error& error) {
     histories_.push_back(
         fmt::format("it cannot know whether history {} has later commits: {}", name, error.what()));
     lacks_commits_ |= follows && !given_up;
   }
-  const bool went_on = last && (follows || last->time > backup_.taken);
   const bool changed = newest && newest->changed > backup_.taken;
   const bool may_have_changed = !doubts.empty() && other.end() && other.end()->time > backup_.taken;
   if (!follows && !went_on && !changed && !may_have_changed) return std::nullopt;
-
-  if (went_on && (backup_.inventory.commit == 0 || !has_only_a_restore(other))) {
-    histories_.push_back(
-        fmt::format("the database went on as history {}, to its commit {} of {}. This restore "
-                    "lacks those commits, which only a backup of that history gives",
-                    name, last->number, to_string(last->time)));
-    lacks_commits_ |= !given_up;
-  } else if (last && !given_up && other.shortfall(last->number)) {
-    histories_.push_back(fmt::format(
-        "the database went on as history {}, whose commits may not have reached the archive",
-        name));
-    lacks_commits_ = true;
-  }
   doubts_.insert(doubts_.end(), doubts.begin(), doubts.end());
   if (!newest) return std::nullopt;
   return Span{first.value_or(*newest), *newest, " in history " + name, given_up, depth.value_or(0)};

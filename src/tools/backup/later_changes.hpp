@@ -42,6 +42,8 @@ class LaterChanges {
 
   [[nodiscard]] std::optional<Span> look_at(const ArchiveReader& other, const ArchiveReader& own,
                                             const Tenures& tenures);
+  [[nodiscard]] bool note_commits(const ArchiveReader& other, const ArchiveReader& own,
+                                  bool follows, bool given_up);
   void name_missing_successors(const Tenures& tenures);
   void note_predecessor(std::uint64_t history);
   void note_given_up(const Span& span);
