@@ -42,3 +42,11 @@ A restore now exits with 23 if a later history has commits, unless the database 
 A later history with no commits of its own still gives 0 and no warning.
 
 The plan had a second mark on the machine for an archive that hangs (KA6). The anchor already has the last durable commit, so no file was added.
+It is written after a commit is confirmed, so it can miss the last 0.05 s. Waiting for it would put it on a commit's path.
+
+The mark's `feared` stays. A command that changes the accounts still writes it, as does a mark that found no room, and the marks of 0.4.0 have it.
+
+## Checked against the releases
+
+With 0.4.0, 0.3.0 and 0.2.0 in turn, a database was served with an archive, restored and served again. This build then refused the earlier folder and served the later for
+0.4.0 and 0.3.0. An archive of 0.2.0 does not show which histories are one database's, so whichever folder is served first keeps it, and the other needs `adopt --current`.

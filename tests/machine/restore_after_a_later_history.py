@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import cli, succeed, without_anchors
+from harness import HANG_TIME, Fault, anchored_commit, cli, succeed, within, without_anchors
 from operating import (
     archived,
     part_in,
@@ -27,6 +27,21 @@ def test_that_cannot_be_read():
     [end] = set(Path("archive").glob("*/*.end")) - earlier
     end.write_bytes(b"x" * end.stat().st_size)
     restore_short("second")
+
+
+def test_whose_commits_only_this_machine_knows_of():
+    fault = Fault("freeze", "/archive/")
+    (server := archived(launcher=fault.launcher)).stop()
+    succeed(restore("first"))
+    serve_instead(server, "first", *server.flags)
+    before = server.status()["commit"]
+    assert within(HANG_TIME, lambda: server.status()["archive"]["commit"] == before)
+    fault.begin()
+    put(server, "confirmed")
+    assert within(HANG_TIME, lambda: anchored_commit(server.address) > before)
+    server.kill()
+    done = restore("second")
+    assert (done.returncode, "this machine has served" in done.stderr) == (23, True), done
 
 
 def test_that_has_none():

@@ -5,18 +5,22 @@
 namespace strake::backup {
 
 std::optional<std::string> shortfall_shown_by(const std::vector<Anchor>& anchors,
-                                              const Evidence& restored, bool has_archive) {
+                                              const Evidence& restored, bool has_archive,
+                                              std::span<const Lineage> holders) {
   const Position& reached = restored.position;
   CommitNumber commit = 0;
   std::uint64_t revision = 0;
   const Anchor* later = nullptr;
   for (const Anchor& anchor : anchors) {
     const Position& seen = anchor.evidence.position;
+    const Generation generation = anchor.evidence.lineage.generation;
+    const bool holds_archive = std::ranges::count(holders, generation, &Lineage::generation) > 0;
     if (seen.history == reached.history) {
       commit = std::max(commit, seen.commit);
       revision = std::max(revision, seen.accounts_revision);
-    } else if (!has_archive && !restored.lineage.continues(anchor.evidence.lineage.generation) &&
-               anchor.has_changes()) {
+    } else if (!restored.lineage.continues(generation) &&
+               (has_archive ? holds_archive && seen.commit > anchor.first.commit
+                            : anchor.has_changes())) {
       later = &anchor;
     }
   }

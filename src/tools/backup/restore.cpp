@@ -135,9 +135,9 @@ class Restorer {
       const Position position{.history = backup_.inventory.history,
                               .commit = reached_.commit,
                               .accounts_revision = replay_.accounts().value().revision};
-      reached_.shortfall =
-          shortfall_shown_by(Anchors(accounts.server.origin, Directory(options.folder)).all(),
-                             {exporter_.lineage, position}, options.archive.has_value());
+      reached_.shortfall = shortfall_shown_by(
+          Anchors(accounts.server.origin, Directory(options.folder)).all(),
+          {exporter_.lineage, position}, options.archive.has_value(), predecessors_.lineages);
     }
     predecessors_.lineages.push_back(exporter_.lineage);
     std::ranges::copy(options.replaced, std::back_inserter(predecessors_.lineages));

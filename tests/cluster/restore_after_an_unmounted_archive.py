@@ -5,7 +5,7 @@ from pathlib import Path
 from machines import Cluster
 
 from harness import attempt, skip_without, succeed
-from operating import expect_whole_or_warned
+from operating import part_in, restore
 
 BARE = ["unshare", "--mount", "sh", "-ec", 'mount --bind bare archive; exec "$@"', "sh"]
 
@@ -25,14 +25,17 @@ def serve_after_a_reboot(launcher):
     cluster.await_same_commit()
     for machine in *cluster.others(standby), standby:
         machine.kill()
-    expect_whole_or_warned("confirmed")
+    return restore("restored")
 
 
 def test_after_a_switchover():
     skip_without(attempt("unshare", "--mount", "true").returncode == 0, "mounts of its own")
     Path("bare").mkdir()
-    serve_after_a_reboot(BARE)
+    done = serve_after_a_reboot(BARE)
+    assert (done.returncode, "this machine has served" in done.stderr) == (23, True), done
 
 
-def control():
-    serve_after_a_reboot([])
+def test_but_one_that_had_its_mount_is_whole():
+    done = serve_after_a_reboot([])
+    assert done.returncode == 0, done.stderr
+    assert part_in("restored") == "confirmed"
