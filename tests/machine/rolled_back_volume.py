@@ -2,6 +2,8 @@
 
 import os
 import pwd
+import shutil
+import subprocess
 from pathlib import Path
 
 from machines import Cluster
@@ -191,9 +193,11 @@ def test_an_anchor_that_cannot_be_written_is_a_note_until_it_can():
 
 
 def test_an_anchor_needs_no_setting():
-    del os.environ["STRAKE_ANCHORS"]
+    for name in "STRAKE_ANCHORS", "XDG_STATE_HOME", "HOME":
+        os.environ.pop(name, None)
     home = Path(pwd.getpwuid(os.geteuid()).pw_dir)
     skip_without(home not in (*Path.cwd().parents, *BIN.parents), "a build outside the home")
+    skip_without(not Path.cwd().is_relative_to("/var"), "a folder outside /var")
     for folder in home, "/var/lib":  # So that the real machine is left alone.
         mount(folder, "-t", "tmpfs", "-o", "mode=755", "empty")
     Server().stop()
@@ -201,3 +205,25 @@ def test_an_anchor_needs_no_setting():
     Path("/var/lib/strake-anchors").mkdir(0o700)
     Server().stop()
     assert len(list(Path("/var/lib/strake-anchors").glob("*/*.anchor"))) == 1
+
+
+def test_an_anchor_needs_no_home_and_root_sees_it():
+    skip_without(os.geteuid() == 0 and not Path.cwd().is_relative_to("/var"), "root, outside /var")
+    del os.environ["STRAKE_ANCHORS"]
+    for folder in "/var/lib", "/var/tmp":  # So that the real machine is left alone.
+        mount(folder, "-t", "tmpfs", "-o", "mode=1777", "empty")
+    shutil.copy(BIN / "strake", "/var/tmp")
+    stranger = ("setpriv", "--reuid=54321", "--regid=54321", "--clear-groups", "/var/tmp/strake")
+    succeed(attempt(*stranger, "init", "/var/tmp/db"))
+    serve = (*stranger, "serve", "/var/tmp/db", "--listen", "127.0.0.1:0", "--memory", "256MiB")
+    server = subprocess.Popen(serve)
+    kept = Path("/var/tmp/strake-anchors-54321")
+    assert within(HANG_TIME, lambda: any(kept.glob("*/*.anchor")))
+    succeed(cli("backup", "backup", "--url", succeed(cli("url", "/var/tmp/db"))))
+    server.terminate()
+    assert server.wait(HANG_TIME) == 0
+    succeed(cli("user", "add", "/var/tmp/db", "clerk"))
+    assert {path.stat().st_uid for path in kept.rglob("*")} == {54321}
+    (restored := Path("/var/tmp/restored")).mkdir()
+    os.chown(restored, 54321, 54321)
+    assert "changes to the accounts" in cli("restore", "backup", restored).stderr

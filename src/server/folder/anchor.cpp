@@ -66,8 +66,7 @@ uid_t user_of(const std::optional<Directory>& database) {
   return known ? status.st_uid : geteuid();
 }
 
-// A service and a shell have different environments, so the user's entry comes before $HOME. A
-// container may have neither.
+// A service and a shell have different environments, so all are read. A container may have no home.
 std::vector<fs::path> anchor_places(uid_t user) {
   if (const char* chosen = secure_getenv("STRAKE_ANCHORS"); chosen != nullptr && *chosen != '\0') {
     return {chosen};
@@ -76,12 +75,13 @@ std::vector<fs::path> anchor_places(uid_t user) {
   if (const auto owner = owner_of(system_anchors); owner && (owner == user || user == 0)) {
     places.emplace_back(system_anchors);
   }
-  for (const auto& home : {home_of(user), absolute_path_in("HOME")}) {
-    if (!home || owner_of(*home) != user) continue;
-    const fs::path place = *home / ".local/state/strake";
-    if (std::ranges::count(places, place) > 0) continue;
-    if (access(home->c_str(), W_OK) == 0) places.push_back(place);
-  }
+  const auto add = [&](const std::optional<fs::path>& top, const char* below) {
+    if (!top || owner_of(*top) != user || access(top->c_str(), W_OK) != 0) return;
+    if (std::ranges::count(places, *top / below) == 0) places.push_back(*top / below);
+  };
+  add(absolute_path_in("XDG_STATE_HOME"), "strake");
+  add(absolute_path_in("HOME"), ".local/state/strake");
+  add(home_of(user), ".local/state/strake");
   places.emplace_back(fmt::format("/var/tmp/strake-anchors-{}", user));
   return places;
 }

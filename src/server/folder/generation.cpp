@@ -30,12 +30,6 @@ Descent whatever_descent_in(const Directory& folder) {
 
 }  // namespace
 
-std::uint64_t generation_of(const Directory& folder) try {
-  return lineage_of(folder).generation;
-} catch (const Error&) {
-  return 0;
-}
-
 std::uint64_t numbered_generation(const Directory& folder) {
   return std::max(earlier_takeovers::noted_generation(folder),
                   whatever_descent_in(folder).generation);

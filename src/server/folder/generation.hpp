@@ -8,8 +8,6 @@ namespace strake {
 // Only those formats have them.
 inline constexpr std::array numbering_files{"generation", "descent", "unserved"};
 
-// That of lineage_of(), or zero if its record is damaged.
-[[nodiscard]] std::uint64_t generation_of(const Directory& folder);
 // What a single server's folder of a format before 6 has. Zero if that is missing or damaged.
 [[nodiscard]] std::uint64_t numbered_generation(const Directory& folder);
 // Throws Corrupt if a record of the generation is damaged.
