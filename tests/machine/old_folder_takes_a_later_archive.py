@@ -3,6 +3,7 @@
 import time
 from pathlib import Path
 
+from harness import without_anchors
 from operating import (
     archived,
     put,
@@ -15,6 +16,7 @@ from operating import (
 
 
 def test_after_a_second_restore():
+    without_anchors()
     server = archived()
     replace_by_a_restore(server)
     restore_short("second")

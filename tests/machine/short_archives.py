@@ -121,6 +121,8 @@ def test_mf9_one_that_a_start_left_out_says_so_until_a_backup():
 
 
 def test_mf9_it_says_so_before_that_start_commits():
+    harness.without_anchors()
+
     def is_killed_after_a_prompt_commit():
         """A commit waits 0.8 s at most for an archive, so one that took longer proves nothing."""
         for folder in "backup", disk / "archive", disk / "db":
