@@ -3,10 +3,19 @@
 import contextlib
 from pathlib import Path
 
-import strake
 from machines import Cluster, Machine
 
-from harness import HANG_TIME, Server, another_machine, cli, lineage, succeed, within
+import strake
+from harness import (
+    HANG_TIME,
+    Server,
+    another_machine,
+    cli,
+    lineage,
+    pass_for_snapshot,
+    succeed,
+    within,
+)
 from operating import serve_instead
 
 HALTED = 19
@@ -103,6 +112,21 @@ def test_a_primary_stops_a_restore_at_a_members_address():
     assert succeed(cluster.cli("get", "part")) == "confirmed"
 
 
+def test_a_primary_stops_a_folder_from_before_the_cluster_that_lacks_no_commit():
+    cluster = Cluster()
+    first, second, _ = cluster.machines
+    succeed(cli("init", first.folder))
+    put_back = first.snapshot()
+    cluster.form()
+    first.kill()
+    put_back()
+    pass_for_snapshot(first.folder)
+    first.flags = ["--listen", first.address]
+    start_anew(first)
+    expect_to_give_way(first, to=second)
+    cluster.await_problem(f"generation {0:016x}")
+
+
 def test_a_waiting_client_bars_a_vouch_until_its_commit_is_back():
     cluster = Cluster().form()
     lost, rolled_back, lagging = cluster.roles()
@@ -119,7 +143,7 @@ def test_a_waiting_client_bars_a_vouch_until_its_commit_is_back():
         rolled_back.kill()
         put_back()
         another_machine()
-        succeed(cli("adopt", rolled_back.folder, "--current"))  # As a volume's snapshot would look.
+        pass_for_snapshot(rolled_back.folder)
         start_anew(rolled_back, lagging)
         cluster.await_problem("which no running member has")
         refused = cluster.try_vouch()

@@ -16,7 +16,7 @@ class Generations : public Stage {
   void serve(const Lineage& lineage, std::optional<std::uint64_t> history = std::nullopt) {
     server.stop(Crash::kill);
     server.replace_disk(first_disk_->clone());
-    if (history) Store::adopt(server.disk(), *history);
+    if (history) Store::adopt(server.disk(), history);
     server.options.core.lineage = lineage;
     start_server();
     pass(5s);

@@ -107,6 +107,7 @@ TEST_F(OldDisks, OfAllThreeFoundNothingOnceAClientHasCalled) {
   c.start();
   EXPECT_TRUE(stays_down());
   EXPECT_THAT(c.status().waiting_for, HasSubstr("a client has seen commit"));
+  EXPECT_EQ(c.process().report().revision, 0U) << "it has read no register";
 }
 
 TEST_F(OldDisks, OfAllThreeServeNobodyIfAClientCallsAfterTheFounding) {

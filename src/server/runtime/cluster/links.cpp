@@ -22,6 +22,14 @@ constexpr unsigned most_queued_probes = 15;
 // Smaller parts of a message are copied, so that none keeps a large frame alive.
 constexpr std::size_t least_shared_part = 64 << 10;
 
+// A single server of generation zero sends no Members, and goes straight to its verdict.
+std::optional<protocol::Members> introduction_in(const protocol::ServerFrame& first) {
+  if (const auto* members = std::get_if<protocol::Members>(&first)) return *members;
+  const auto* failure = std::get_if<protocol::Failure>(&first);
+  if (failure != nullptr && failure->cause != protocol::Cause::unavailable) return std::nullopt;
+  return protocol::Members();
+}
+
 }  // namespace
 
 Links::Links(net::asio::io_context& context, cluster::Address self, std::string key,
@@ -186,17 +194,17 @@ void Links::challenge(Link& link) {
   const auto hello = events_.challenge();
   if (!hello) return;
   const Generation own = hello->lineage.lineage.generation;
-  Wire::Events events{
-      .on_frame = [this, &link, own](const Buffer& it) { on_answer(link, own, it); },
-      .on_end = [](const std::string& /*why*/) {}};
+  const auto hear_first = [this, &link, own, heard = false](const Buffer& frame) mutable {
+    if (!std::exchange(heard, true)) on_answer(link, own, frame);
+  };
+  Wire::Events events{.on_frame = hear_first, .on_end = [](const std::string& /*why*/) {}};
   link.challenge = std::make_shared<Wire>(context_, tls_, most_reply_bytes, std::move(events));
   link.challenge->dial(port_of(link.member, Port::clients), key_, encode(*hello));
 }
 
 void Links::on_answer(Link& link, Generation own, const Buffer& frame) const {
-  const auto said = decode<protocol::ServerFrame>(frame.bytes());
-  const auto* answer = std::get_if<protocol::Members>(&said);
-  if (answer == nullptr || answer->signed_lineage.lineage.generation == own) return;
+  const auto answer = introduction_in(decode<protocol::ServerFrame>(frame.bytes()));
+  if (!answer || answer->signed_lineage.lineage.generation == own) return;
   const std::string problem = fmt::format(
       "generation {:016x} of this database has answered at {}, the address of {}, and has been "
       "told that this cluster serves as generation {:016x}. Stop it if it still runs. Its folder "

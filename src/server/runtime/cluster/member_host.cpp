@@ -174,6 +174,7 @@ void MemberHost::set_members(const std::vector<cluster::Address>& members) {
   keeper_.set_members(members);
   std::vector<std::string> listed;
   listed.reserve(members.size());
+  listed.reserve(members.size());
   for (const cluster::Address& member : members) listed.push_back(member.for_clients);
   store_.list_members(std::move(listed));
 }
