@@ -112,16 +112,17 @@ TEST_F(OldDisks, OfAllThreeFoundNothingOnceAClientHasCalled) {
 
 TEST_F(OldDisks, OfAllThreeServeNobodyIfAClientCallsAfterTheFounding) {
   std::array old{a.image(), b.image(), c.image()};
-  client().write({p}, "1");
+  Actor& witness = client();
+  witness.write({p}, "1");
+  for (const auto& [name, route] : witness.station.routes) route->hold(to_server);
   kill_all();
-  reach_only(nullptr);
   for (std::size_t i = 0; i < old.size(); ++i) {
     cluster.nodes[i].notes.clear();
     restart_on(cluster.nodes[i], std::move(old.at(i)));
   }
   const auto opens = [](const Node& node) { return node.role() == cluster::Role::opening; };
   ASSERT_TRUE(soon([&] { return std::ranges::any_of(members(), opens); }));
-  reach_all();
+  for (const auto& [name, route] : witness.station.routes) route->release(to_server);
   EXPECT_TRUE(stays_down());
   for (const Node& node : members()) EXPECT_EQ(notes(node, "serving as the primary"), 0);
   EXPECT_THAT(c.status().waiting_for, HasSubstr("Commits have been lost: a client has seen"));
