@@ -8,6 +8,7 @@ from pathlib import Path
 from machines import PORT, take_own_network
 
 from harness import HANG_TIME, Server, cli, skip_without, succeed, within
+from operating import part_in, restore
 
 
 @contextlib.contextmanager
@@ -29,13 +30,11 @@ def single_server(*flags):
 
 def test_a_single_servers_archive_is_not_forgotten():
     single_server("--archive", Path("archive").resolve())
-
-    def problems():
-        return json.loads(succeed(cli("cluster", "status", "yard", "--json")))["problems"]
-
     with started() as done:
         succeed(done)
-        assert within(HANG_TIME, lambda: any("archive" in one for one in problems()))
+        succeed(cli("put", "part", "--url", succeed(cli("url", "yard")), input="bronze"))
+    succeed(restore("restored"))
+    assert part_in("restored") == "bronze"
 
 
 def test_a_folder_with_a_linked_part_is_refused_and_left_whole():

@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from harness import BIN, HANG_TIME, Fault, cli, succeed, within
+from harness import BIN, HANG_TIME, Fault, cli, succeed, within, without_anchors
 from operating import archived, part_in, put, restore
 
 WRONG_FOLDER = 15
@@ -99,6 +99,7 @@ def test_a_stopped_server_is_given_another_archive():
 
 
 def test_a_restore_from_an_archive_that_was_left_says_so():
+    without_anchors()
     server = archived()
     succeed(cli("archive", "set", server.folder, "second"))
     put(server, "elsewhere")

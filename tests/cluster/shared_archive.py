@@ -5,7 +5,7 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import HANG_TIME, attempt, cli, skip_without, succeed, within
+from harness import HANG_TIME, attempt, cli, skip_without, succeed, within, without_anchors
 from operating import part_in, restore
 
 WRONG_FOLDER = 15
@@ -126,6 +126,7 @@ def test_a_cold_start_goes_on_when_one_member_skips_the_archive():
 
 
 def test_a_cluster_that_was_replaced_serves_nobody_before_its_mount():
+    without_anchors()
     cluster = archived_cluster()
     kill_all(cluster)
     succeed(restore("later"))
