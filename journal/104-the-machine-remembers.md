@@ -28,6 +28,8 @@ A member whose disk went back with no commit in between is doubted if a term beg
 `adopt --current` draws a generation, which is what refuses the original of a move. It cannot excuse a commit that the anchor has seen in the same
 history, so the refusal says which of the two adoptions will do. On a full disk it keeps the old generation if nothing objects to that.
 
+The cost to commits was not measured, since the machine was too busy to show so little. Under load the anchor takes at most 20 writes of one block and one flush a second.
+
 ## Wrong guesses
 
 - A missing store first counted as an old disk for good. But a member's volumes may be mounted late, and that must need nobody. It is now a doubt that ends when the store opens and passes.
