@@ -7,7 +7,6 @@ import pathlib
 import random
 import re
 import shlex
-import signal
 import subprocess
 import sys
 import tempfile
@@ -101,7 +100,6 @@ class Bench:
                 stdout=subprocess.PIPE,
                 stderr=subprocess.PIPE,
                 text=True,
-                start_new_session=True,
             ) as bench,
             ThreadPoolExecutor() as readers,
         ):
@@ -111,8 +109,7 @@ class Bench:
             except subprocess.TimeoutExpired:
                 raise NoResult(f"strake-bench {words[0]} did not end in {timeout:.0f} s") from None
             finally:
-                if bench.poll() is None:
-                    os.killpg(bench.pid, signal.SIGKILL)
+                bench.kill()  # Its own processes end with it.
         self.sound &= bench.returncode == 0
         if not out.result():
             raise NoResult(f"strake-bench {words[0]} gave no result\n{said.result()[-500:]}")

@@ -35,7 +35,7 @@ TEST(FullSize, TakesADatabaseThroughWorkABackupAndARestore) {
 TEST(Yardstick, PrintsARowForAProfileAndOneForItsFloor) {
   const test::Ran ran = yardstick({"--floor", "tangle"});
   EXPECT_EQ(ran.code, 0) << ran.out << ran.err;
-  EXPECT_THAT(ran.out, ContainsRegex("\ntangle +(yes|no)( +~?[-0-9.]+){11}\n floor +(yes|no) "));
+  EXPECT_THAT(ran.out, ContainsRegex("\ntangle +(yes|no)( +~?[-0-9.]+){12}\n floor +(yes|no) "));
 }
 
 TEST(Yardstick, KeepsEachResultAsJson) {
