@@ -71,6 +71,18 @@ TEST(StoreLedger, ND6NoWrongDigitGivesAnIssuedId) {
   }
 }
 
+TEST(StoreLedger, AnEarlyIdOfALongSessionKeepsItsOwnVerdict) {
+  SimDisk disk(1);
+  storage::Ledger ledger(disk, 1);
+  const sequences::Key key = ledger.id_key({1, 1});
+  const std::uint64_t early = sequences::issue(key, 1);
+  // Its count is the early one's count and hash, read as one number.
+  const std::uint64_t late = sequences::issue(key, early % sequences::keyed);
+  ledger.add(storage::Receipt{.session = {1, 1}, .sequence = late, .commit = 1});
+  EXPECT_EQ(ledger.verdict({1, 1, 1, late}).outcome, Outcome::committed);
+  EXPECT_EQ(ledger.verdict({1, 1, 1, early}).outcome, Outcome::aborted);
+}
+
 TEST(StoreLedger, IdsOfEarlierReleasesBelongOnlyToEarlierEpochs) {
   SimDisk disk(1);
   storage::Ledger ledger(disk, 1);

@@ -95,12 +95,14 @@ Verdict Ledger::verdict(const TransactionId& id) {
   MutexLock lock(mutex_);
   const auto found = sessions_.find(key);
   if (found == sessions_.end()) return {Outcome::aborted};
-  bool committed = false;
-  // Release 0.3.0 kept the random bits too.
-  for (const std::uint64_t kept : {sequences::ordinal(id.session, id.sequence), id.sequence}) {
-    committed = committed || found->second.contains(kept) ||
-                SessionVerdicts{packed_.block_for(key, kept)}.contains(kept);
-  }
+  const SessionVerdicts& newest = found->second;
+  const auto is_kept = [&](std::uint64_t number) STRAKE_REQUIRES(mutex_) {
+    return newest.contains(number) ||
+           SessionVerdicts{packed_.block_for(key, number)}.contains(number);
+  };
+  // Release 0.3.0 kept the random bits too. A whole keyed sequence is a later id's ordinal.
+  const bool committed = is_kept(sequences::ordinal(id.session, id.sequence)) ||
+                         (!sequences::is_keyed(id.sequence) && is_kept(id.sequence));
   if (!committed) return {Outcome::aborted};
   const CommitNumber first = found->second.first_commit;
   const CommitNumber last = found->second.last_commit;
