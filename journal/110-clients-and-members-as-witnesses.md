@@ -43,6 +43,12 @@ A client whose packets are dropped calls less often than that. If it is late, th
 - `StrayClients` is about primaries that clients cannot reach, and has nothing to do with copies.
 - Whether a primary is a quorum was first going to be its lease at the time of judging. The lease can lapse between letting a Hello in and judging it, and a stray restore's client would then stop a sound cluster. So it is whether the lease needed a standby.
 - `left_histories_` stays in the client. `adopt --current` can bring back a history that a connection has left, under a generation that lists the client's.
+- Only the service was going to judge a client that calls after a founding. It takes waiting clients in any order, so others could be served old data first. The member now halts before it opens.
+
+## What the tests showed
+
+The four scripts held before machines kept anchors. Then 3,600 fresh seeds passed, 900 in each mode, with new endings for restores, a vouch for an old disk, and `force`.
+With the 2 s wait, the halt before opening and F21 taken out together, each one's script failed, and so did 8 of 40 cluster seeds.
 
 ## What it costs
 
