@@ -26,8 +26,9 @@ endif()
 # system: `linux` or `windows`.
 function(strake_library name)
   string(TOLOWER ${CMAKE_SYSTEM_NAME} system)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp ${system}/*.cpp)
-  add_library(${name} STATIC ${sources})
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB system_sources CONFIGURE_DEPENDS ${system}/*.cpp)
+  add_library(${name} STATIC ${sources} ${system_sources})
   target_include_directories(${name} PUBLIC
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
     $<BUILD_INTERFACE:${include_root}>)
