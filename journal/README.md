@@ -150,3 +150,5 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 112 [A protocol that can grow](112-a-protocol-that-can-grow.md)
 - 113 [Transaction ids that can be checked](113-ids-that-can-be-checked.md)
 - 116 [The gate on two sets of CPUs](116-two-sets-of-cpus.md)
+- 117 [A client for Windows](117-a-client-for-windows.md)
+- 118 [The .NET package](118-the-dotnet-package.md)
