@@ -49,6 +49,9 @@ The two changes were not timed apart. The first measurement hid this gap, and sh
 Wine's trace showed a stale frame of its own exception handling, left by a C# `catch`, and then a stack overflow. A program with no Strake in it, which only throws and catches at
 varying depths, loses its thread in the same way on .NET 8.0.29, and finishes on .NET 10. So the tests under wine use .NET 10, and .NET 8 is tested only on Linux.
 
+**One run in the first fourteen never started.** The tests asked `wineserver -k0` whether their wine was up. Debian's wineserver makes a random folder for its socket, and two that
+start together seem each to make one. Starting only that, it failed once in 79 times. The tests now look for the socket itself.
+
 ## Other checks
 
 - The Duplex Apartment of buildingSMART's samples, 38,898 entities with made-up weights, was loaded from C# under wine into a cluster whose primary was killed twice.

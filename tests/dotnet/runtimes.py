@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from processes import DIES_WITH_US, HANG_TIME, attempt, wait_until
+from processes import DIES_WITH_US, HANG_TIME, wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
 BIN = Path(os.environ.get("STRAKE_BIN") or ROOT / "build/bin")
@@ -65,9 +65,9 @@ def own_wine():
         serve = [*DIES_WITH_US, "wineserver", "--foreground", "--persistent"]
         with subprocess.Popen(serve, **apart) as server:
             try:
-                wait_until(
-                    lambda: server.poll() is not None or attempt("wineserver", "-k0")[0] == 0
-                )
+                # A second wineserver cannot ask: two that start together each make a folder.
+                listening = Path(f"/proc/{server.pid}/cwd/socket")
+                wait_until(lambda: server.poll() is not None or listening.is_socket())
                 without_mono = {**os.environ, "WINEDLLOVERRIDES": f"mscoree,{disabled}"}
                 boot = ["wine", "wineboot", "--init"]
                 done = subprocess.run(
