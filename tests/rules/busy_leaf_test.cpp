@@ -39,7 +39,7 @@ TEST_F(BusyLeaf, KD1IsNotLeftHalfSplitBehindACrowd) {
 class LeafWithASlowReader : public BusyLeaf {
  protected:
   // Overfills the leaf while another update holds one of its keys for that long.
-  std::size_t size_after_split(Duration held) {
+  std::size_t size_after_split(Duration held, bool in_backlog = true) {
     const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("log"); });
     const auto key = [](int number) { return fmt::format("{:<500}", number); };
     a.db.update([&](Transaction& txn) { txn.bind(index, key(999), p); });
@@ -47,6 +47,7 @@ class LeafWithASlowReader : public BusyLeaf {
     EXPECT_EQ(slow.lookup(index, key(999)), p);
     set(slow, q, "1");
     b.exchange();  // The server learns of the key's lock.
+    if (in_backlog) server.note_backlog();
     auto fill = a.start([&] {
       a.db.update([&](Transaction& txn) {
         for (int number = 500; number < 530; ++number) txn.bind(index, key(number), p);
@@ -63,6 +64,13 @@ class LeafWithASlowReader : public BusyLeaf {
 // In a backlog, some holder always is.
 TEST_F(LeafWithASlowReader, IsSplitThoughTheReaderIsPastItsGrace) {
   EXPECT_LE(size_after_split(10 * settings.first_patience), limits::page);
+}
+
+// Those who use the leaf would wait with the split.
+TEST_F(LeafWithASlowReader, IsNotWaitedForOnceTheBacklogHasGone) {
+  server.note_backlog();
+  pass(settings.longest_patience);
+  EXPECT_GT(size_after_split(10 * settings.first_patience, false), limits::page);
 }
 
 TEST_F(LeafWithASlowReader, StaysWholeRatherThanOverruleIt) {
