@@ -59,10 +59,20 @@ fs::path make_home(const fs::path& parent) {
 
 std::string url_of(const net::Address& address) { return "https://" + address.to_string(); }
 
+// A run that was killed says nothing about what is installed.
+bool write_version_to(const fs::path& output) {
+  constexpr int most_runs = 5;
+  for (int run = 0; run < most_runs; ++run) {
+    Child child({{"etcd", "--version"}, output, std::vector<std::string>()});
+    if (const auto code = child.exit_code()) return *code == 0;
+  }
+  return false;
+}
+
 // etcd ignores a variable that it does not know, and 3.6 takes either name but not both.
 std::string setting_for_any_source(const fs::path& scratch) {
   constexpr std::pair renamed_in{3, 7};
-  std::ignore = Child({{"etcd", "--version"}, scratch, std::vector<std::string>()}).succeeds();
+  std::ignore = write_version_to(scratch);
   std::ifstream said(scratch);
   std::pair version{0, 0};
   char dot = 0;
@@ -76,7 +86,7 @@ std::string setting_for_any_source(const fs::path& scratch) {
 }  // namespace
 
 void require_installed() {
-  if (Child({{"etcd", "--version"}, "/dev/null", std::vector<std::string>()}).succeeds()) return;
+  if (write_version_to("/dev/null")) return;
   throw Error("a cluster needs etcd, 3.4 or later, on the PATH; install the package etcd-server");
 }
 

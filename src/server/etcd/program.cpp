@@ -112,10 +112,10 @@ Child::~Child() {
   waitpid(pid_, nullptr, 0);
 }
 
-bool Child::succeeds() {
+std::optional<int> Child::exit_code() {
   int status = 0;
   waitpid(std::exchange(pid_, 0), &status, 0);
-  return status == 0;
+  return WIFEXITED(status) ? std::optional(WEXITSTATUS(status)) : std::nullopt;
 }
 
 bool Child::running() {

@@ -27,8 +27,8 @@ class Child {
   ~Child();
 
   [[nodiscard]] bool running();
-  // Waits for its end.
-  [[nodiscard]] bool succeeds();
+  // Waits for its end. Gives nothing if a signal ended it.
+  [[nodiscard]] std::optional<int> exit_code();
 
  private:
   pid_t pid_;  // Zero once it is known to have ended.
