@@ -172,5 +172,26 @@ TEST_F(SearchForAServer, FollowsOnlyAGenerationThatListsTheOneThatItKnows) {
   }
 }
 
+TEST_F(SearchForAServer, DropsItsListOnlyForAServingQuorumThatIsOnIt) {
+  const Lineage first = Lineage().successor(0x50);
+  const Lineage known = first.successor(0x30);
+  says("a", known);
+  welcome("a");
+  search.give_up({Cause::unavailable, {}}, time);
+  wait_for(100ms);
+  const auto quorum_says = [&](const Lineage& lineage) {
+    search.on_members(dialed.at("a"), {.signed_lineage = {lineage}, .in_serving_quorum = true},
+                      time);
+  };
+
+  says("a", first);
+  quorum_says(known);
+  quorum_says(first.successor(0x70));
+  EXPECT_EQ(search.lineage().lineage, known);
+  quorum_says(first);
+  EXPECT_EQ(search.lineage().lineage, Lineage());
+  EXPECT_TRUE(passes_over("a"));
+}
+
 }  // namespace
 }  // namespace strake::client

@@ -81,6 +81,10 @@ void Search::on_members(Attempt attempt, const protocol::Members& members, Time 
   Server& sender = server_of(attempt);
   sender.is_member = !members.addresses.empty();
   sender.said = members.signed_lineage;
+  // A list that a quorum has outranked is not held against its next founding.
+  if (members.in_serving_quorum && lineage_.lineage.replaces(sender.said.lineage.generation)) {
+    lineage_ = {};
+  }
   // Only the primary's list is sure not to be old.
   std::erase_if(servers_, [&](const Server& server) {
     return attempt == session_ && !server.in_url && server.attempt == 0 &&

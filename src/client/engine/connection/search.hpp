@@ -51,7 +51,7 @@ class Search {
   [[nodiscard]] bool under_way(Attempt attempt) const;
   // Zero if there is no session.
   [[nodiscard]] Attempt session() const { return session_; }
-  // For a Hello: that of the last session's server.
+  // For a Hello: that of the last session's server, until a serving quorum has outranked it.
   [[nodiscard]] const protocol::SignedLineage& lineage() const { return lineage_; }
   [[nodiscard]] bool has_alternatives() const { return servers_.size() > 1; }
   // How many sessions have begun at another address than the one before.
