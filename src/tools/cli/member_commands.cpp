@@ -179,7 +179,7 @@ void require_no_data(const fs::path& path) {
 }
 
 // Gives the word of each member that runs.
-std::vector<server::Overview> require_nobody_serves(const Contact& contact) {
+std::vector<server::Overview> require_no_member_serves(const Contact& contact) {
   for (const Time deadline = LeaseClock::now() + time_to_take_over;;
        std::this_thread::sleep_for(50ms)) {
     std::vector<server::Overview> overviews;
@@ -202,6 +202,19 @@ std::vector<server::Overview> require_nobody_serves(const Contact& contact) {
     // Two that run may be in the middle of a takeover.
     if (overviews.size() == 1 || LeaseClock::now() > deadline) return overviews;
   }
+}
+
+// Likewise. The forced member will list only itself, so no other copy would ever meet it.
+std::vector<server::Overview> require_nobody_serves(const Contact& contact) {
+  std::vector<server::Overview> running = require_no_member_serves(contact);
+  if (const auto other = contact.find_other_copy()) {
+    throw Misuse(fmt::format(
+        "a server of this database is running at {}, and does not answer as a member of this "
+        "folder's cluster. If the database has gone on there, empty this folder. Otherwise stop "
+        "that server first",
+        other->to_string()));
+  }
+  return running;
 }
 
 // For a folder that has lost its MemberFile.

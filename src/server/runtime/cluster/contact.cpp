@@ -7,6 +7,7 @@
 #include "base/codec.hpp"
 #include "runtime/cluster/overview.hpp"
 #include "runtime/cluster/wire.hpp"
+#include "runtime/listener/routing.hpp"
 
 namespace strake::server {
 namespace {
@@ -113,6 +114,34 @@ class Round {
   std::vector<std::string> silences_;
 };
 
+net::Address port_for_clients(net::Address for_members) {
+  for_members.port -= static_cast<std::uint16_t>(Port::members);
+  return for_members;
+}
+
+// Those of `members` whose port for clients proves `key`.
+std::vector<net::Address> holders_of(const std::string& key,
+                                     const std::vector<net::Address>& members) {
+  net::asio::io_context context(1);
+  const net::TlsContext tls = net::TlsContext::client();
+  std::vector<net::Address> holders;
+  std::vector<std::shared_ptr<Wire>> probes(members.size());  // Null once it is over.
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    Wire::Events events{.on_frame =
+                            [&, i](const Buffer& /*echo*/) {
+                              holders.push_back(members[i]);
+                              probes[i].reset();
+                            },
+                        .on_end = [&, i](const std::string& /*why*/) { probes[i].reset(); }};
+    probes[i] = std::make_shared<Wire>(context, tls, most_reply_bytes, std::move(events));
+    probes[i]->dial(port_for_clients(members[i]), key, encode(probe_hello));
+  }
+  const Time deadline = LeaseClock::now() + census_patience;
+  while (LeaseClock::now() < deadline && context.run_one_for(deadline - LeaseClock::now()) > 0) {
+  }
+  return holders;
+}
+
 }  // namespace
 
 Contact::Contact(const net::Url& url, Duration timeout)
@@ -148,6 +177,17 @@ std::vector<Overview> Contact::census() const {
 
 Overview Contact::ask(const cluster::Address& member, const Greeting::Request& request) const {
   return ask({port_of(member, Port::members)}, request, std::nullopt).front();
+}
+
+std::optional<net::Address> Contact::find_other_copy() const {
+  for (const net::Address& holder : holders_of(key_, members_)) {
+    try {
+      std::ignore = ask({holder}, AskOverview{}, std::nullopt);
+    } catch (const Error&) {
+      return port_for_clients(holder);
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<Overview> Contact::ask(const std::vector<net::Address>& members,

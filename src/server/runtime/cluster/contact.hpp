@@ -24,6 +24,9 @@ class Contact {
   [[nodiscard]] cluster::Status status() const { return survey().front().status; }
   [[nodiscard]] Overview ask(const cluster::Address& member,
                              const Greeting::Request& request) const;
+  // A member's address for clients at which a server has the database's key, but does not answer as
+  // a member of this cluster: a restore, or the result of `force` or `dissolve`.
+  [[nodiscard]] std::optional<net::Address> find_other_copy() const;
   [[nodiscard]] bool is_by_account() const { return !account_.empty(); }
   [[nodiscard]] Duration timeout() const { return timeout_; }
 
