@@ -15,7 +15,8 @@ def test_the_problem_of_space():
     require(
         within(HANG_TIME, lambda: "revision" in server.health()), "revisions to pass their limit"
     )
-    assert all(name in server.health() for name in ("keepsake", "hoarder")), server.health()
+    problems = str(server.status()["problems"])
+    assert all(name in problems for name in ("keepsake", "hoarder")), problems
 
 
 def test_revoking():
