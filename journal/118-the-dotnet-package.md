@@ -57,3 +57,5 @@ start together seem each to make one. Starting only that, it failed once in 79 t
 - The Duplex Apartment of buildingSMART's samples, 38,898 entities with made-up weights, was loaded from C# under wine into a cluster whose primary was killed twice.
   After 2,517 edits and 58 roll-ups, every roll-up had equalled the stored total, and every entity was as expected.
 - The tests of the interface passed under wine with 8 KiB send buffers on a link of 200 Mbit/s, so that large writes had to wait for room.
+- After the last fix, `scripts/test-windows test` passed 21 times of 21 on one CPU that three runs shared, 6 of them shaken. In the gate, with several CPUs,
+  it took 72 s, and its build 43 s.
