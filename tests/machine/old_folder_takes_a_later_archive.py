@@ -25,6 +25,6 @@ def test_after_a_second_restore():
     server.stop()
     Path("new/lineage").unlink()  # As `cluster dissolve` of an earlier release leaves it.
     Path("new/generation").write_text(f"{time.time_ns() // 10**6}\n")
-    assert not starts_on(server, "new", *set_archive("new", "fresh")), (
-        "the discarded history is served"
-    )
+    Path("archive").rename("away")  # So that only the later one can tell.
+    flags = set_archive("new", "fresh")
+    assert not starts_on(server, "new", *flags), "the discarded history is served"

@@ -100,6 +100,9 @@ TEST_F(OldDisk, CanBeKeptWithANewArchive) {
   expect_refusal();
   ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
   const fs::path new_archive = scratch.path() / "new-archive";
+  ASSERT_THAT(run_strake({"archive", "set", server.folder(), new_archive}),
+              fails(halted, "strake archive skip"));
+  ASSERT_THAT(run_strake({"archive", "skip", server.folder()}), succeeds());
   server.set_archive(new_archive);
   ASSERT_EQ(served(), "old");
   back_up_again();

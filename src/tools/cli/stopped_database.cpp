@@ -4,12 +4,17 @@
 
 #include <fmt/core.h>
 
+#include "archive/link.hpp"
+#include "archive/succession.hpp"
+#include "archive/timeline.hpp"
 #include "cli/streams.hpp"
 #include "core/claims/check_out_page.hpp"
 #include "folder/anchor_verdict.hpp"
+#include "folder/errors.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "folder/lineage_file.hpp"
 #include "net/crypto.hpp"
+#include "net/errand.hpp"
 #include "runtime/archive/archive_reading.hpp"
 
 namespace strake::cli {
@@ -19,6 +24,7 @@ namespace {
 constexpr StoreOptions options{.memory_bytes = 256 << 20, .quiet_steps = 4};
 // Enough to clean up after the last few commands, so that many in a row do not get slower.
 constexpr int upkeep_steps = 16;
+constexpr std::chrono::seconds archives_patience{10};
 
 Disk& checked(const Folder& folder, Disk& disk) {
   folder.require_current();
@@ -53,8 +59,39 @@ StoppedDatabase::StoppedDatabase(Folder folder, Descriptor turn)
 AccountAnswer StoppedDatabase::carry_out(const AccountRequest& request) {
   if (request.kind == AccountRequest::Kind::add) folder_.require_keys_of(accounts_);
   const auto record = record_for(request, accounts_, folder_.keys());
+  if (record && request.kind == AccountRequest::Kind::change_archive)
+    consult_archive_before_leaving();
   if (record) log(*record);
   return answer_to(request, accounts_, record.has_value());
+}
+
+// No later start would read it. One that hangs or cannot be read proves nothing.
+void StoppedDatabase::consult_archive_before_leaving() {
+  const auto place = archive_.place();
+  if (!place) return;
+  const net::Errand<std::optional<std::string>> reading(
+      "strake-read",
+      [place,
+       outline = server::FolderOutline::of(folder_, store_)]() -> std::optional<std::string> {
+        try {
+          std::ignore = server::read_archive(*place, outline);
+        } catch (const ForeignArchive& proof) {
+          return proof.what();
+        } catch (const Superseded& proof) {
+          return proof.what();
+        } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): that is no proof.
+        }
+        return std::nullopt;
+      });
+  const auto proof = reading.ends_within(archives_patience) ? reading.result() : std::nullopt;
+  if (!proof) return;
+  archive_is_anothers_ = is_archive_skipped(folder_.directory());
+  if (archive_is_anothers_) return;
+  store_.close();
+  throw Halted(fmt::format(
+      "{0}, so {1} is an old disk, and nothing was changed. Serve the current one, or restore. To "
+      "keep this one and leave that archive, run `strake archive skip {1}`, and then this again",
+      *proof, folder_.path().string()));
 }
 
 StoppedDatabase::State StoppedDatabase::migrate(bool ask_archive) {
@@ -108,8 +145,10 @@ void StoppedDatabase::log(const AccountRecord& record) {
       if (!store_.maintain()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   };
-  server::announce_change(archive_, folder_, store_.history(),
-                          {.revision = record.revision, .feared = store_.newest().commit()});
+  if (!archive_is_anothers_) {
+    server::announce_change(archive_, folder_, store_.history(),
+                            {.revision = record.revision, .feared = store_.newest().commit()});
+  }
   try {
     if (!store_.accounts()) {
       write(as_record(accounts_));
@@ -141,7 +180,7 @@ void StoppedDatabase::raise_anchors() const try {
 }
 
 void StoppedDatabase::close(const server::OnUnarchived& on_unarchived) {
-  server::catch_up_archive(archive_, folder_, store_, on_unarchived);
+  if (!archive_is_anothers_) server::catch_up_archive(archive_, folder_, store_, on_unarchived);
   try {
     for (int step = 0; step < upkeep_steps; ++step) store_.clean();
     store_.close();

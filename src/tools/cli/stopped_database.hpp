@@ -42,6 +42,8 @@ class StoppedDatabase {
 
  private:
   void log(const AccountRecord& record);
+  // Throws Halted if the archive shows the folder to be old, unless that archive is skipped.
+  void consult_archive_before_leaving();
   // Those of the address at which the folder was last started.
   [[nodiscard]] std::vector<Anchor> anchors() const;
   void raise_anchors() const;
@@ -52,6 +54,7 @@ class StoppedDatabase {
   Store store_;
   Accounts accounts_;
   const server::ArchiveChoice archive_;  // As it was at first.
+  bool archive_is_anothers_ = false;     // Then it is neither marked nor given the changes.
 };
 
 }  // namespace strake::cli
