@@ -8,7 +8,6 @@ from machines import Cluster
 from harness import (
     HANG_TIME,
     Fault,
-    anchored_commit,
     cli,
     lineage,
     lose_anchors,
@@ -19,11 +18,6 @@ from harness import (
 from operating import archived
 
 MISUSE, BEHIND = 2, 19
-
-
-def await_anchor(cluster, machine):
-    commit = max(member["commit"] for member in cluster.status()["members"])
-    assert within(HANG_TIME, lambda: anchored_commit(machine.address) >= commit)
 
 
 def snapshot(machine):
@@ -53,7 +47,7 @@ def test_an_old_disk_is_not_vouched_for_beside_a_member_that_lagged():
     cluster.await_whole()
     lagging.kill()
     cluster.put("part", "confirmed")
-    await_anchor(cluster, rolled_back)
+    cluster.await_anchors(rolled_back)
     lost.kill()
     rolled_back.kill()
     roll_back()
@@ -78,8 +72,7 @@ def test_three_old_volumes_serve_nobody():
         machine.start()
     cluster.put("part", "confirmed")
     cluster.await_whole()
-    for machine in cluster.machines:
-        await_anchor(cluster, machine)
+    cluster.await_anchors(*cluster.machines)
     for machine in cluster.machines:
         machine.kill()
     for machine, roll_back in zip(cluster.machines, roll_backs, strict=True):
@@ -96,14 +89,14 @@ def test_one_old_volume_catches_up_unaided():
     roll_back = snapshot(standby)
     standby.start()
     cluster.put("part", "confirmed")
-    await_anchor(cluster, standby)
+    cluster.await_anchors(standby)
     standby.stop()
     roll_back()
     standby.start()
     assert within(HANG_TIME, lambda: "this machine has served" in standby.log())
     cluster.await_whole()
     cluster.put("part", "later")
-    await_anchor(cluster, standby)
+    cluster.await_anchors(standby)
 
 
 def test_a_folder_from_before_the_cluster_is_refused():
@@ -132,7 +125,7 @@ def test_an_earlier_restore_with_a_fast_clock_is_refused():
     first.empty()
     succeed(cli("restore", "backup", first.folder))
     cluster.form().put("part", "confirmed")
-    await_anchor(cluster, first)
+    cluster.await_anchors(first)
     cluster.url = original.url.split("@")[0] + "@" + cluster.url.split("@")[1]  # Both accept it.
     for machine in cluster.machines:
         machine.kill()

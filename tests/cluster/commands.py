@@ -7,7 +7,10 @@ from pathlib import Path
 from machines import PORT, Cluster, Counting, runtime_directory, take_own_network
 
 import harness
-from harness import HANG_TIME, Server, attempt, cli, succeed, within
+import strake
+from harness import HANG_TIME, Server, attempt, cli, make_objects, read, succeed, within
+from operating import serve_instead
+from server import patiently
 
 
 def test_a_database_becomes_a_cluster_on_one_machine():
@@ -121,6 +124,44 @@ def test_a_dissolved_cluster_is_not_replaced_by_its_earlier_restores():
     live, listed = harness.lineage(survivor.folder)
     assert cluster_generation in listed
     assert live not in harness.lineage("trial")[1]
+
+    survivor.flags = ["--listen", survivor.address]
+    survivor.start()
+    db = patiently(lambda: cluster.connect(timeout=10))
+    [part] = make_objects(cluster.connect(), data=b"confirmed")
+    assert patiently(lambda: read(db, part)) == b"confirmed"
+    survivor.stop()
+    dissolved, survivor.folder = survivor.folder, Path("trial").resolve()
+    refused = cli("serve", survivor.folder, *survivor.flags, "--memory", "256MiB")
+    assert refused.returncode == 19, refused.stderr
+
+    def passes_it_over():
+        try:
+            make_objects(db, file="astray")
+        except strake.Unavailable as error:
+            return f"--replaces {live:016x}" in str(error)
+        raise AssertionError("a client of the dissolved cluster has followed the restore")
+
+    harness.another_machine()
+    survivor.start()
+    assert within(HANG_TIME, passes_it_over)
+    survivor.stop()
+    survivor.folder = dissolved
+    harness.another_machine()
+    survivor.start()
+    assert patiently(lambda: read(db, part)) == b"confirmed"
+
+
+def test_a_dissolved_cluster_replaces_a_restore_that_this_machine_has_served():
+    cluster = Cluster()
+    cluster.begin()
+    succeed(cluster.cli("backup", "backup"))
+    succeed(cli("restore", "backup", "trial"))
+    stray = Server()
+    serve_instead(stray, "trial")
+    stray.stop()
+    survivor = cluster.dissolve(*cluster.machines[1:])
+    assert harness.lineage("trial")[0] in harness.lineage(survivor.folder)[1]
 
 
 def test_dissolving_names_the_standby_that_it_could_not_stop():

@@ -124,6 +124,23 @@ class Machine:
     def empty(self):
         shutil.rmtree(self.folder)
 
+    def lose_the_archives_mount(self):
+        """From its next start it finds the empty folder `bare` at the path `archive`."""
+        self._mount_at_each_start("mount --bind bare archive")
+
+    def lose_the_archives_identity(self):
+        """From its next start it can mark the archive, but cannot archive there."""
+        self._mount_at_each_start(
+            "mount -t tmpfs bare bare; for history in archive/*/; do "
+            "mkdir bare/${history#*/}; mount --bind $history bare/${history#*/}; done; "
+            "mount --rbind bare archive"
+        )
+
+    def _mount_at_each_start(self, commands):
+        harness.prepare_machine("unshare", "--mount", "true")
+        Path("bare").mkdir(exist_ok=True)
+        self.launcher = ["unshare", "--mount", "sh", "-ec", f'{commands}; exec "$@"', "sh"]
+
     def serve_alone(self):
         """As a single server, on a folder that looks as a volume's snapshot would."""
         harness.pass_for_snapshot(self.folder)
@@ -249,6 +266,12 @@ class Cluster:
                 status["primary"] and len({one["commit"] for one in status["members"]}) == 1
             )
         )
+
+    def await_anchors(self, *machines):
+        """Until those machines remember the primary's newest commit."""
+        commit = json.loads(succeed(self.cli("status", "--json")))["commit"]
+        for machine in machines:
+            harness.await_anchor(machine.address, commit)
 
     def await_problem(self, words):
         return self.await_status(lambda status: any(words in one for one in status["problems"]))

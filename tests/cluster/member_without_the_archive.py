@@ -4,21 +4,47 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import succeed, without_anchors
-from operating import expect_whole_or_warned
+from harness import cli, succeed, without_anchors
+from operating import await_mark, part_in, restore
+
+INCOMPLETE = 23
+
+
+def served_by_a_joiner_that_names_no_archive(*, can_archive):
+    without_anchors()
+    cluster = Cluster()
+    first, joiner, _ = cluster.machines
+    for machine in cluster.others(joiner):
+        machine.flags = ["--archive", Path("archive").resolve()]
+    if not can_archive:
+        joiner.lose_the_archives_identity()
+    cluster.begin()
+    cluster.put("part", "old")
+    succeed(cluster.cli("backup", "backup"))
+    for machine in cluster.others(first):
+        machine.enter("join", by=first)
+        machine.start()
+    cluster.await_sound_members()
+    cluster.url = succeed(cli("url", first.folder))
+    cluster.switch_over("--to", joiner.name)
+    cluster.put("part", "confirmed")
+    return cluster
+
+
+def restore_after_a_power_cut(cluster):
+    for machine in cluster.machines:
+        machine.kill()
+    return restore("restored")
 
 
 def test_after_a_switchover():
-    without_anchors()
-    cluster = Cluster()
-    joiner = cluster.machines[1]
-    for machine in cluster.others(joiner):
-        machine.flags = ["--archive", Path("archive").resolve()]
-    cluster.grow(cluster.begin())
-    cluster.put("part", "old")
-    succeed(cluster.cli("backup", "backup"))
-    cluster.switch_over("--to", joiner.name)
-    cluster.put("part", "confirmed")
-    for machine in cluster.machines:
-        machine.kill()
-    expect_whole_or_warned("confirmed")
+    cluster = served_by_a_joiner_that_names_no_archive(can_archive=False)
+    await_mark()
+    assert (done := restore_after_a_power_cut(cluster)).returncode == INCOMPLETE, done
+
+
+def test_but_one_that_finds_it_archives():
+    cluster = served_by_a_joiner_that_names_no_archive(can_archive=True)
+    cluster.await_status(lambda status: not status["problems"])
+    succeed(restore_after_a_power_cut(cluster))
+    assert part_in("restored") == "confirmed"

@@ -5,6 +5,7 @@ from pathlib import Path
 from machines import Cluster
 
 from harness import cli, succeed, without_anchors
+from operating import await_mark
 
 
 def test_though_the_archive_lacks_that_commit_too():
@@ -41,6 +42,7 @@ def test_though_the_archive_lacks_that_commit_too():
 
     cut_power(leave_the_archive_behind)
     cluster.put("part", "confirmed")
+    await_mark()
     cut_power(go_back)
     assert cluster.refuses_to_serve(), cluster.get("part")
     cluster.await_problem("archive")

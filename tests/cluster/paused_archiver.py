@@ -26,8 +26,9 @@ def test_to_a_member_without_the_archive(fault=signal.SIGSTOP):
     for machine in others:
         machine.stop()
         machine.flags = []
+        machine.lose_the_archives_identity()
         machine.start()
-        cluster.await_whole()
+        cluster.await_sound_members()
     require(cluster.primary() is first, "the same primary")
     first.process.send_signal(fault)
     cluster.put("part", "passed on")

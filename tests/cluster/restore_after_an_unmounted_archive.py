@@ -4,38 +4,38 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import attempt, skip_without, succeed
+from harness import succeed
 from operating import part_in, restore
 
-BARE = ["unshare", "--mount", "sh", "-ec", 'mount --bind bare archive; exec "$@"', "sh"]
 
-
-def serve_after_a_reboot(launcher):
+def serve_after_a_reboot(*, mounted):
     cluster = Cluster().form("--archive", Path("archive").resolve())
     cluster.put("part", "old")
     succeed(cluster.cli("backup", "backup"))
     cluster.await_status(lambda status: not status["problems"])
     standby = cluster.roles()[1]
     standby.stop()
-    standby.launcher = launcher
+    if not mounted:
+        standby.lose_the_archives_mount()
     standby.start()
     cluster.await_sound_members()
     cluster.switch_over("--to", standby.name)
     cluster.put("part", "confirmed")
     cluster.await_same_commit()
+    cluster.await_anchors(standby)
+    if mounted:
+        cluster.await_status(lambda status: not status["problems"])
     for machine in *cluster.others(standby), standby:
         machine.kill()
     return restore("restored")
 
 
 def test_after_a_switchover():
-    skip_without(attempt("unshare", "--mount", "true").returncode == 0, "mounts of its own")
-    Path("bare").mkdir()
-    done = serve_after_a_reboot(BARE)
+    done = serve_after_a_reboot(mounted=False)
     assert (done.returncode, "this machine has served" in done.stderr) == (23, True), done
 
 
 def test_but_one_that_had_its_mount_is_whole():
-    done = serve_after_a_reboot([])
+    done = serve_after_a_reboot(mounted=True)
     assert done.returncode == 0, done.stderr
     assert part_in("restored") == "confirmed"

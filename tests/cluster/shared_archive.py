@@ -5,11 +5,10 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import HANG_TIME, attempt, cli, skip_without, succeed, within, without_anchors
+from harness import HANG_TIME, cli, succeed, within, without_anchors
 from operating import part_in, restore
 
 WRONG_FOLDER = 15
-BARE = ["unshare", "--mount", "sh", "-ec", 'mount --bind bare archive; exec "$@"', "sh"]
 
 
 def archived_cluster(*flags):
@@ -29,10 +28,8 @@ def kill_all(cluster):
 
 
 def reboot_without_its_mount(cluster, machine):
-    skip_without(attempt("unshare", "--mount", "true").returncode == 0, "mounts of its own")
-    Path("bare").mkdir(exist_ok=True)
     machine.stop()
-    machine.launcher = BARE
+    machine.lose_the_archives_mount()
     machine.start()
     cluster.await_problem(f"{machine.name} cannot find the archive")
     return cluster.await_sound_members()
@@ -65,7 +62,7 @@ def test_a_standby_without_its_mount_is_a_problem_and_the_last_to_lead():
     cluster = archived_cluster()
     primary, first, _ = cluster.roles()
     assert not reboot_without_its_mount(cluster, first)["can_lose_one"]
-    assert "archive" in primary.fetch("/health")
+    assert within(HANG_TIME, lambda: "archive" in primary.fetch("/health"))
     for _ in range(2):
         cluster.await_sound_members()
         cluster.switch_over()
@@ -143,7 +140,8 @@ def test_a_running_cluster_is_given_an_archive_and_stops_it():
     with_backup(cluster, "first-backup")
     succeed(cli("archive", "stop", cluster.roles()[0].folder))
     cluster.await_status(lambda status: not status["problems"])
-    assert "\nstrake_archive_commit 0\n" in cluster.primary().fetch("/metrics")
+    stopped = "\nstrake_archive_commit 0\n"
+    assert within(HANG_TIME, lambda: stopped in cluster.primary().fetch("/metrics"))
     succeed(cli("archive", "set", cluster.roles()[2].folder, "archive"))
     with_backup(cluster).switch_over()
     expect_to_restore_from(cluster)

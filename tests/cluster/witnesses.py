@@ -13,10 +13,12 @@ from harness import (
     cli,
     lineage,
     pass_for_snapshot,
+    patient_cli,
     succeed,
     within,
 )
 from operating import serve_instead
+from server import patiently
 
 HALTED = 19
 
@@ -64,7 +66,8 @@ def test_a_quorum_that_returns_stops_a_forced_member():
     cluster = Cluster().form()
     cluster.put("part", "old")
     with forced_while_the_others_are_paused(cluster) as forced:
-        succeed(cli("put", "part", "--url", succeed(cli("url", forced.folder)), input="forced"))
+        own = "--url", succeed(cli("url", forced.folder)), "--timeout", HANG_TIME / 2
+        succeed(cli("put", "part", *own, input="forced"))
     expect_to_give_way(forced, to=cluster.others(forced)[0])
     cluster.await_problem(generation(forced))
     assert succeed(cluster.cli("get", "part")) == "old"
@@ -75,7 +78,7 @@ def test_a_quorum_that_returns_stops_a_forced_member():
     forced.start()
     succeed(cli("cluster", "vouch", forced.folder))
     url = succeed(cli("url", forced.folder, "--address", spare))
-    assert succeed(cli("get", "part", "--url", url)) == "forced"
+    assert succeed(patient_cli("get", "part", "--url", url)) == "forced"
 
 
 def test_of_two_quorums_the_one_that_is_listed_stops():
@@ -170,8 +173,13 @@ def test_a_clusters_url_passes_over_a_restore_that_does_not_list_it():
     first.empty()
     restore_at(first)
     first.start()
-    refused = cluster.cli("get", "part", timeout=10)
-    assert generation(first) in refused.stderr and f"--replaces {known}" in refused.stderr
+
+    def is_passed_over():
+        refused = cluster.cli("get", "part", timeout=10)
+        assert refused.returncode != 0, "the cluster's URL reads it"
+        return generation(first) in refused.stderr and f"--replaces {known}" in refused.stderr
+
+    assert within(HANG_TIME, is_passed_over)
     assert first.process.poll() is None
 
 
@@ -184,7 +192,7 @@ def client_of_a_restore(cluster, account_url=None):
     own = succeed(cli("url", "stray", "--address", stray.address))
     addresses = ",".join([stray.address, *(machine.address for machine in cluster.machines)])
     url = f"{(account_url or own).split('@')[0]}@{addresses}/{own.rpartition('/')[2]}"
-    db = strake.connect(f"{url}?cluster={lineage('stray')[0]:016x}", timeout=10)
+    db = patiently(lambda: strake.connect(f"{url}?cluster={lineage('stray')[0]:016x}", timeout=10))
     stray.kill()
     return db
 

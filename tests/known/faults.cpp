@@ -108,13 +108,6 @@ void wait_for_a_stuck_sector(int file, std::uint64_t offset, std::uint64_t size)
   if (meets_a_bad_sector(file, offset, size, "stuck-sector")) wait_while_stuck(size);
 }
 
-// As "bad-sectors", but once the file $FAULT_SWITCH.passing exists only four more reads fail.
-bool meets_a_passing_error(int file, std::uint64_t offset, std::uint64_t size) {
-  static std::atomic<int> left = 4;
-  return meets_a_bad_sector(file, offset, size, "passing-errors") &&
-         (!std::filesystem::exists(setting("FAULT_SWITCH") + ".passing") || left-- > 0);
-}
-
 // It fails if it has the text in the switch's file, and then leaves a file.
 bool is_an_unlucky_write(int file, const iovec& piece) {
   if (!strikes("unlucky-write", file)) return false;
@@ -150,8 +143,7 @@ ssize_t pread(int file, void* into, size_t size, off_t offset) {
   wait_for_a_stuck_sector(file, offset, size);
   const bool slow = strikes("slow-bad-read", file);
   if (slow) std::this_thread::sleep_for(2s);
-  if (slow || strikes("bad-read", file) || meets_a_bad_sector(file, offset, size) ||
-      meets_a_passing_error(file, offset, size)) {
+  if (slow || strikes("bad-read", file) || meets_a_bad_sector(file, offset, size)) {
     errno = EIO;
     return -1;
   }
@@ -257,7 +249,6 @@ int io_submit(void* context, long count, iocb** requests) {
   for (const iocb* read : std::span(requests, count)) {
     wait_for_a_stuck_sector(file, read->aio_offset, read->aio_nbytes);
     if (meets_a_bad_sector(file, read->aio_offset, read->aio_nbytes)) return -EIO;
-    if (meets_a_passing_error(file, read->aio_offset, read->aio_nbytes)) return -EIO;
   }
   return real(io_submit, "io_submit")(context, count, requests);
 }

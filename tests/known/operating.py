@@ -59,6 +59,11 @@ def unrecognised(server, archive="archive"):
     hidden.rename(identity)
 
 
+def await_mark(archive="archive"):
+    """A commit waits for the mark only so long, which a stall can use up."""
+    assert within(HANG_TIME, lambda: "was behind" in cli("verify", archive).stdout), "no mark"
+
+
 def part_in(folder):
     server = Server()
     serve_instead(server, folder)

@@ -35,7 +35,7 @@ def unmount():
 
 
 def expect_to_restore(value, server, backup="backup", archive="archive"):
-    assert within(HANG_TIME, lambda: server.health() == "ok"), server.health()
+    server.await_health()
     put(server, value)
     assert within(HANG_TIME, lambda: (now := server.status())["archive"]["commit"] == now["commit"])
     server.kill()
@@ -80,8 +80,8 @@ def test_a_moved_archive_is_recognised_and_remembered():
 def test_a_running_server_is_given_an_archive_and_then_another():
     server = archived()
     succeed(cli("archive", "stop", server.folder))
-    assert "archive" not in server.status()
-    assert server.health() == "ok"
+    assert within(HANG_TIME, lambda: "archive" not in server.status())
+    server.await_health()
     for name in "second", "third":
         succeed(cli("archive", "set", server.folder, name))
         succeed(server.cli("backup", f"{name}-backup"))
@@ -115,7 +115,7 @@ def test_a_stopped_archive_is_not_begun_again_on_its_mount_point():
     succeed(cli("archive", "stop", server.folder))
     server.start()
     put(server, "unarchived")
-    assert "has been stopped" in server.health()
+    server.await_health("has been stopped")
     assert not list(Path("archive").iterdir())
 
 
@@ -126,7 +126,7 @@ def test_an_archive_that_hangs_can_be_stopped():
     put(server, "behind")
     succeed(cli("archive", "stop", server.folder))
     put(server, "unarchived")
-    assert server.health() == "ok"
+    server.await_health()
 
 
 def test_a_server_that_skips_its_archive_catches_it_up_and_then_waits_again():

@@ -16,6 +16,7 @@ def save_with(archive):
 def test_that_does_not_exist():
     server = archived()
     assert not starts_on(server, server.folder, "--archive", Path("archve").absolute())
+    assert server.process.returncode == 15, server.log()
     assert not Path("archve").exists()
 
 

@@ -1,16 +1,36 @@
 """A restore does not pass for whole after a moved folder was served without its archive."""
 
+from pathlib import Path
+
 from harness import attempt, cli, succeed, without_anchors
-from operating import archived, expect_whole_or_warned, put, serve_instead
+from operating import archived, await_mark, part_in, put, restore, serve_instead, unrecognised
+
+INCOMPLETE = 23
 
 
-def test_that_was_adopted(move=("cp", "-a")):
+def moved():
     without_anchors()
-    server = archived()
-    server.stop()
-    succeed(attempt(*move, server.folder, "moved"))
-    cli("adopt", "moved", "--current")
-    serve_instead(server, "moved")
+    (server := archived()).stop()
+    succeed(attempt("cp", "-a", server.folder, "moved"))
+    succeed(cli("adopt", "moved", "--current"))
+    return server
+
+
+def test_that_was_adopted():
+    server = moved()
+    server.folder, server.flags = Path("moved"), ()
+    with unrecognised(server):
+        server.start()
+        put(server, "confirmed")
+        await_mark()
+        server.kill()
+    assert (done := restore("restored")).returncode == INCOMPLETE, done
+
+
+def test_but_one_that_only_names_no_archive_still_archives():
+    serve_instead(server := moved(), "moved")
     put(server, "confirmed")
+    server.await_health()
     server.kill()
-    expect_whole_or_warned("confirmed")
+    succeed(restore("restored"))
+    assert part_in("restored") == "confirmed"

@@ -1,6 +1,6 @@
 """An old disk is refused if its archive's mark shows a commit or a change that it lacks."""
 
-from harness import attempt, cli, succeed, without_anchors
+from harness import attempt, cli, pass_for_snapshot, succeed, without_anchors
 from operating import archived, put, restore, starts_on, unrecognised
 
 
@@ -11,7 +11,7 @@ def rolled_back(work):
     server.account("ann", "read-write")
     server.stop()
     succeed(attempt("cp", "-a", server.folder, "snapshot"))
-    succeed(cli("adopt", "snapshot", "--current"))  # So it looks as a volume's snapshot would.
+    pass_for_snapshot("snapshot")
     with unrecognised(server):
         server.start()
         work(server)

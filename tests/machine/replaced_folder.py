@@ -103,6 +103,7 @@ def test_a_damaged_lineage_is_mended_or_adopted():
 
 def test_losing_its_lineage_does_not_make_a_folder_current():
     replace_by(server := backed_up(), "first")
+    server.stop()
     assert cli("restore", "backup", "second").returncode == INCOMPLETE
     serve_instead(server, "second")
     Path("first/lineage").unlink()

@@ -24,8 +24,12 @@ def test_a_hung_archive_confirms_nothing_until_it_is_back():
     fault = Fault("freeze", "/archive/")
     server = requiring(launcher=fault.launcher)
     fault.begin()
-    assert server.cli("put", "held", "--timeout", 3, input="held").returncode != 0
-    assert "archive" in server.health()
+
+    def holds_a_commit():
+        assert server.cli("put", "held", "--timeout", 3, input="held").returncode != 0
+        return "the archive is" in server.health()
+
+    assert within(HANG_TIME, holds_a_commit), server.health()
     assert try_to_put(server, "refused").returncode == UNAVAILABLE
     assert succeed(server.cli("get", "part")) == "old"
     fault.end()
@@ -37,20 +41,24 @@ def test_a_hung_archive_confirms_nothing_until_it_is_back():
 
 def test_a_stop_does_not_confirm_what_the_archive_lacks():
     server = requiring()
-    Path("archive").rename("away")
     saving = server.python("""
-        db = strake.connect(url, timeout=3)
+        from server import patiently
+        db = patiently(lambda: strake.connect(url, timeout=3))
+        input("connected\\n")
         db.update(lambda tx: tx.write(tx.lookup("part"), b"held"))
         print("confirmed")
     """)
-    assert within(HANG_TIME, lambda: "stuck" in server.health())
+    assert saving.stdout.readline() == "connected\n"
+    Path("archive").rename("away")
+    print(file=saving.stdin, flush=True)
+    server.await_health("stuck")
     server.stop()
     assert "confirmed\n" not in saving.communicate()[0].splitlines(keepends=True)
 
 
 def test_a_server_with_no_archive_refuses_commits_until_it_has_one():
     server = Server("--archive-required")
-    assert "archive-required" in server.health()
+    server.await_health("archive-required")
     assert try_to_put(server, "refused").returncode == UNAVAILABLE
     succeed(cli("archive", "set", server.folder, "archive"))
     put(server, "confirmed")

@@ -16,11 +16,13 @@ from operating import (
 
 
 def test_that_has_commits():
+    without_anchors()
     replace_by_a_restore(archived())
     restore_short("second")
 
 
 def test_that_cannot_be_read():
+    without_anchors()
     server = archived()
     earlier = set(Path("archive").glob("*/*.end"))
     replace_by_a_restore(server)

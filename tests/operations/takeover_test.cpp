@@ -25,7 +25,11 @@ class Takeover : public FaultyArchive {
 
   void restore_later() {
     const Ran restored = run_strake({"restore", backup, later.folder(), "--archive", archive});
-    EXPECT_THAT(restored, testing::AnyOf(succeeds(), fails(incomplete, "a later history")));
+    if (has_later_commits) {
+      EXPECT_THAT(restored, fails(incomplete, "a later history"));
+    } else {
+      EXPECT_THAT(restored, succeeds());
+    }
     if (later_archive != archive) later.set_archive(later_archive);
   }
 
@@ -44,7 +48,9 @@ class Takeover : public FaultyArchive {
       state = nlohmann::json::parse(run_at(url, {"status", "--json"}).out);
       return state.at("archive").at("commit") == state.at("commit");
     }));
-    return state.at("history");
+    std::string history = state.at("history");
+    if (exists(archive / history)) has_later_commits = true;
+    return history;
   }
 
   static void expect_refusal(ServerProcess& refused, Exit code, const std::string& words) {
@@ -95,6 +101,7 @@ class Takeover : public FaultyArchive {
 
   const fs::path earlier_archive = history_folder();
   fs::path later_archive = archive;
+  bool has_later_commits = false;  // In `archive`. A restore of the backup then lacks them.
   Faults later_faults;
   ServerProcess later{{.wrapper = later_faults.wrapper()}};
 };
@@ -396,7 +403,9 @@ TEST_F(Takeover, NeedsAnOperatorsWordForARestoreThatKnowsNothingOfTheHolder) {
   const std::string holder = go_on_anew();
   ASSERT_NO_FATAL_FAILURE(expect_refusal(server, halted, "went on as history " + holder));
   ASSERT_THAT(keep_the_earlier(), succeeds());
-  EXPECT_NO_THROW(server.start());
+  ASSERT_NO_THROW(server.start());
+  server.stop();
+  expect_refusal(later, halted, "went on as history");
 }
 
 TEST_F(Takeover, NF4ByATrialOfAnEarlierHistoryCanBeGivenUp) {
