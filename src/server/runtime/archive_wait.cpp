@@ -5,6 +5,7 @@
 #include "archive/link.hpp"
 #include "base/mutex.hpp"
 #include "core/status.hpp"
+#include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "runtime/archive/archive_watch.hpp"
 #include "runtime/monitor/monitor.hpp"
@@ -99,6 +100,7 @@ bool ArchiveWait::is_over(const ArchivePlace& place, const Folder& folder, const
 Ending ArchiveWait::sit_out() {
   const Folder& folder = outline_.value().folder;
   std::optional<Vigil> vigil;
+  bool was_missing = false;
   for (Time accounts_due; !is_archive_skipped(folder.directory());) {
     if (vigil && vigil->is_stopped()) return Ending::stopped;
     if (LeaseClock::now() >= accounts_due) {
@@ -111,6 +113,9 @@ Ending ArchiveWait::sit_out() {
     std::optional<std::string> obstacle;
     try {
       obstacle = ended ? reading_->result() : place_.path.string() + " has not answered";
+      was_missing |= ended;
+    } catch (const WrongFolder& another) {
+      if (was_missing) obstacle = another.what();  // `archive set` may be about to log that one.
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next start judges.
     }
     patience_ = usual_reading + 2 * (LeaseClock::now() - began_);

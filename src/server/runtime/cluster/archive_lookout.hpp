@@ -14,7 +14,8 @@ class ArchiveLookout {
   ArchiveLookout(std::shared_ptr<const ArchiveChoice> choice, const Folder& folder)
       : choice_(std::move(choice)), folder_(folder) {}
 
-  // Throws WrongFolder if the member names another archive than the one that the cluster has.
+  // Throws WrongFolder if the member names another archive than the one that the cluster has. One
+  // that appears there later is only a problem, since `archive set` may be about to log it.
   void advance(const cluster::Status& status, const cluster::Address& self,
                const std::function<std::optional<LogOutline>()>& outline, Time now);
 
@@ -51,6 +52,7 @@ class ArchiveLookout {
   bool has_judged_ = false;
   Verdict verdict_ = Verdict::none;
   bool lacks_ = false;
+  bool was_only_another_ = true;  // Each look at this place has found another archive.
   bool has_seen_service_ = false;
   std::atomic<bool> skipped_ = false;
 
