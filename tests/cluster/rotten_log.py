@@ -83,6 +83,39 @@ def test_that_a_start_has_cut_off_is_not_forgotten():
     assert "--anyway" in cli("cluster", "force", last.folder).stderr
 
 
+def force_and_expect_the_log_kept(cluster, last):
+    segment = min(last.folder.glob("log/segment-*"))
+    bytes_before, inode = segment.read_bytes(), segment.stat().st_ino
+    done = cli("cluster", "force", last.folder, "--anyway")
+    assert done.returncode == 0, done
+    last.start()
+    assert cluster.get("saved") == "saved"
+    cluster.put("newer", "the mast " * 4000)
+    last.stop()
+    kept = segment.with_name(f"cut.1.{segment.name}")
+    assert kept.read_bytes() == bytes_before
+    assert kept.stat().st_ino == inode, "a sector that fails now may read again"
+    assert "log/cut.1.*" in done.stderr
+    succeed(cli("verify", last.folder))
+
+
+def test_that_force_cuts_off_is_kept():
+    cluster = Cluster().form()
+    force_and_expect_the_log_kept(cluster, stop_with_rot(cluster, *cluster.machines[1:]))
+
+
+def test_that_a_start_has_cut_off_is_kept_by_force():
+    without_anchors()
+    cluster = Cluster()
+    cluster.begin()
+    last = stop_with_rot(cluster)
+    last.start()
+    assert within(HANG_TIME, lambda: last.log().count("recovered to commit") == 2)
+    last.stop()
+    assert b"the keel" in min(last.folder.glob("log/segment-*")).read_bytes()
+    force_and_expect_the_log_kept(cluster, last)
+
+
 def cluster_with_eight_values(repeats=1):
     cluster = Cluster().form()
     for number in range(8):

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "cli/cluster_commands.hpp"
+#include "cli/cut_log.hpp"
 #include "cli/stopped_database.hpp"
 #include "cluster/member.hpp"
 #include "etcd/home.hpp"
@@ -460,27 +461,29 @@ std::string force_cluster(const fs::path& folder, bool anyway, const std::string
   if (anyway && has_lost_member_file(database)) {
     require_stopped(database);
     require_nobody_serves(contact_with_former_members(database, url));
+    const std::string kept = keep_end_of_damaged_log(database);
     database.adopt(/*new_history=*/true);
     MemberFile::remove(database.directory());
     return fmt::format(
-        "{} no longer knew its address, so it is now a single server's, with a new history. Serve "
-        "it, or run `strake cluster init` on it, and take a new backup. {}",
-        folder.string(), undone_revocations);
+        "{}{} no longer knew its address, so it is now a single server's, with a new history. "
+        "Serve it, or run `strake cluster init` on it, and take a new backup. {}",
+        kept, folder.string(), undone_revocations);
   }
   const MemberFile file = MemberFile::read(database.directory());
   const cluster::Address& self = file.self;
   require_stopped(database);
   const std::vector<server::Overview> running =
       require_nobody_serves({database, file, time_to_answer});
+  const std::string kept = anyway ? keep_end_of_damaged_log(database) : "";
   anyway ? give_up_damaged_log(database) : require_best_copy(database, running);
   database.adopt(/*new_history=*/true);
   MemberFile::remove(database.directory());
   // The archive knows nothing of this history, and may hang.
   make_first_member(database, self, migrate(database, /*ask_archive=*/false));
   return fmt::format(
-      "{} now has a new history, which needs a new backup. Start it with `strake serve {}`. Empty "
-      "the other members' folders, and bring them back with `strake cluster join`. {}",
-      self.name, folder.string(), undone_revocations);
+      "{}{} now has a new history, which needs a new backup. Start it with `strake serve {}`. "
+      "Empty the other members' folders, and bring them back with `strake cluster join`. {}",
+      kept, self.name, folder.string(), undone_revocations);
 }
 
 // F19. A commit that the primary lacks was made in a later term, which both standbys knew. So it is
