@@ -17,7 +17,7 @@ The plan assumed that a backup and a restore free that room. They did not: the c
 | `dissolve` | It said that the other folders could be emptied, having mended only the pages in use | It mends those that are set aside too |
 | A member's copy | It replaced the receiver's files, with the same omission. This was found by reading, and then shown on 0.4.0 | The same check mends them first, from the receiver too |
 | `replace` | Nothing: it takes only an empty folder. But the operator empties one | `strake lost` leaves a copy on the primary, and the manual says to run it first |
-| `lost --erase` | Only check-outs, when both their copies are damaged and no save can succeed | Unchanged |
+| `lost --erase` | Only check-outs, when both their copies are damaged and no save can succeed | It [sets their page aside](bugs/erase-destroyed-the-page-of-check-outs.md) |
 | `force --anyway` | The end of a damaged log | It [keeps those files](bugs/force-destroyed-the-end-of-a-damaged-log.md). It now asks the members even if the folder has lost their list (PC3) |
 
 ## Refuse, or mend

@@ -46,3 +46,24 @@ def test_so_they_do_in_a_new_history():
     db = server.connect()
     write(db, free, b"1")
     unittest.TestCase().assertRaises(strake.Claimed, write, db, parts[0], b"1")
+
+
+def test_erasing_keeps_their_page_in_case_it_reads_again():
+    server, parts, free = stop_with_damage()
+    (server.folder / "state/check-outs").unlink()
+    server.start()
+    assert "It is set aside" in succeed(server.cli("lost", "--erase"))
+    db = server.connect()
+    write(db, parts[0], b"1")
+    db.check_out(free, "taken since")
+    assert "check-outs: it still cannot be read" in server.cli("lost", "--put-back").stdout
+    stop_with_pages_stored(server)
+    replace_stored(server, b"NEW PIPING", b"new piping")
+    server.start()
+    told = succeed(server.cli("lost", "--put-back"))
+    assert (
+        f'"new piping": it was given up, and "ann" must take it again. It had objects {parts[0]}'
+        in told
+    )
+    assert "Nothing is set aside" in told
+    assert [check_out.label for check_out in server.connect().check_outs()] == ["taken since"]

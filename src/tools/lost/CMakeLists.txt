@@ -1,1 +1,1 @@
-strake_library(strake_lost strake_api_core)
+strake_library(strake_lost strake_api_core strake_core)

@@ -4,6 +4,7 @@
 
 #include "api/catalogue.hpp"
 #include "api/chunks.hpp"
+#include "core/claims/check_out_page.hpp"
 #include "lost/key_returner.hpp"
 #include "lost/orphans.hpp"
 #include "lost/passes.hpp"
@@ -20,12 +21,17 @@ struct Sorted {
         extents(client::Work(client).inventory(/*credentials=*/false).extents) {
     for (const AsidePage& aside : listed) {
       const FileId file = file_of(aside.page);
-      (file == tree_file ? trees : file == chunk_file ? chunks : users).insert(aside.page);
+      if (aside.page == check_out_page) {
+        check_outs.insert(aside.page);
+      } else {
+        (file == tree_file ? trees : file == chunk_file ? chunks : users).insert(aside.page);
+      }
     }
   }
 
   [[nodiscard]] FileId file_of(PageId page) const { return extents.at(extent_of(page)).file; }
   [[nodiscard]] std::string title(PageId page) const {
+    if (page == check_out_page) return "the page of check-outs";
     if (trees.contains(page)) return fmt::format("page {} of an index or of the names", page);
     if (chunks.contains(page)) return fmt::format("page {} of a large object", page);
     return fmt::format("page {} of file {}", page, fmt::underlying(file_of(page)));
@@ -40,6 +46,7 @@ struct Sorted {
   std::set<PageId> trees;
   std::set<PageId> chunks;
   std::set<PageId> users;
+  std::set<PageId> check_outs;
 };
 
 // Once they are locked, nobody can touch the pages or give them up before the update ends.
@@ -109,6 +116,26 @@ void return_objects(client::Work& update, const Sorted& sorted, const AsidePage&
       {Fate::put_back, fmt::format("{}: {} object{}", page, returned, returned == 1 ? "" : "s")});
 }
 
+// Others may since have changed the same objects, so only its owner can take a check-out again.
+void name_check_outs(const Page& page, Findings& findings) {
+  for (const auto& [slot, check_out] : core::read_check_outs(page)) {
+    std::vector<std::string> subjects;
+    subjects.reserve(check_out.objects.size() + check_out.files.size());
+    for (const protocol::ObjectRun& run : check_out.objects) {
+      subjects.push_back(
+          fmt::format("objects {} to {}", fmt::underlying(run.first), fmt::underlying(run.last())));
+    }
+    for (const FileId file : check_out.files)
+      subjects.push_back(fmt::format("file {}", fmt::underlying(file)));
+    if (subjects.empty()) continue;  // It only marks a check-in.
+    findings.push_back(
+        {Fate::superseded,
+         fmt::format(
+             R"(check-out {}, "{}": it was given up, and "{}" must take it again. It had {})",
+             check_out.number, check_out.label, check_out.account, fmt::join(subjects, ", "))});
+  }
+}
+
 // The pages are all those of trees, or else one.
 Findings return_pages(client::Work& update, const Sorted& sorted, const std::set<PageId>& pages) {
   Findings findings;
@@ -119,6 +146,8 @@ Findings return_pages(client::Work& update, const Sorted& sorted, const std::set
           {Fate::left_aside, sorted.title(aside.page) + ": it still cannot be read"});
     } else if (sorted.chunks.contains(aside.page)) {
       return_chunk(update, aside);
+    } else if (aside.page == check_out_page) {
+      name_check_outs(*aside.objects, findings);
     } else if (sorted.users.contains(aside.page)) {
       return_objects(update, sorted, aside, findings);
     }
@@ -155,7 +184,7 @@ Findings commit_returns(client::Client& client, const Sorted& sorted, const std:
 std::vector<std::set<PageId>> commits_for(const Sorted& sorted) {
   std::vector<std::set<PageId>> commits;
   if (!sorted.trees.empty()) commits.push_back(sorted.trees);
-  for (const auto* pages : {&sorted.chunks, &sorted.users}) {
+  for (const auto* pages : {&sorted.chunks, &sorted.users, &sorted.check_outs}) {
     for (const PageId page : *pages) commits.push_back({page});
   }
   return commits;
@@ -166,7 +195,7 @@ std::vector<std::set<PageId>> commits_for(const Sorted& sorted) {
 std::vector<std::string> list_aside(client::Client& client) {
   std::vector<std::string> found;
   const Sorted sorted(client);
-  for (const auto* pages : {&sorted.users, &sorted.chunks, &sorted.trees}) {
+  for (const auto* pages : {&sorted.users, &sorted.chunks, &sorted.trees, &sorted.check_outs}) {
     for (const PageId page : *pages) {
       for (const AsidePage& aside : client::Work(client).aside(page).pages) {
         if (!sorted.has_losses(aside)) continue;

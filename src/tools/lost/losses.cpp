@@ -130,11 +130,10 @@ class Eraser {
   void set_aside(PageId page) { update_.erase(order_to_set_aside(page)); }
 
   void erase_lost(PageId page) {
-    if (page == check_out_page) {  // Others may check the same objects out, so it cannot come back.
+    if (page == check_out_page) {
       losses_.emplace_back("check-outs: all that were taken before their page was damaged");
-    } else {
-      set_aside(page);
     }
+    set_aside(page);
     update_.erase_lost(page, salvage_view_.page(page));
   }
 
