@@ -10,5 +10,14 @@
 
 **Test.** `Machine.dump_of_a_very_full_page.*`, which fails without the fix. Other pages cost one sum for each object.
 
-**Open.** An archive of 0.2.0 in which a damaged page was refilled until old and new objects together pass 8 MiB. No release can store that page, and the server that wrote the archive
-left the old objects lost. A restore has them, and cannot choose which to drop. `--until` gives any earlier state. A fix needs larger images, and so another page table.
+## In an archive
+
+**How it showed.** Release 0.2.0 let a damaged page fill again. A restore has the old objects and the new, and stopped when they passed 8 MiB. So every later commit was out of reach, even if
+`lost --erase` had emptied the page again.
+
+**Fix.** The restore holds such a page in memory, and stores it at the end, or before a commit that keeps a state or that would make its changes alone too large. If it still does not fit, objects that have not changed since it last did are left out,
+lowest ids first. The command exits with 23, and names the `--until` that has those very bytes.
+
+**Not built.** Larger images need another page table, and so a migration of every database. Moving objects into chunks gains nothing, since such a page is full of objects that are no larger than a stub.
+
+**Tests.** `OversizedPage.*`, which fail without the fix. They append the commits to a real archive themselves: none was made by 0.2.0.

@@ -7,6 +7,7 @@
 #include "backup/known_changes.hpp"
 #include "backup/later_changes.hpp"
 #include "backup/new_database.hpp"
+#include "backup/oversized_pages.hpp"
 #include "backup/page_importer.hpp"
 #include "folder/errors.hpp"
 #include "model/limits.hpp"
@@ -98,6 +99,7 @@ class Restorer {
       if (!arrived()) throw DiskError(advised(error));
       doubts_.emplace_back(error.what());
     }
+    oversized_.store_all();
     if (!stopped && doubts_.empty()) take_unlogged(archive);
   }
 
@@ -143,6 +145,10 @@ class Restorer {
     std::ranges::copy(options.replaced, std::back_inserter(predecessors_.lineages));
     database_.finish(import_credentials(std::move(accounts)), predecessors_);
     return reached_;
+  }
+
+  [[nodiscard]] const std::optional<std::string>& missing_objects() const {
+    return oversized_.shortfall();
   }
 
  private:
@@ -202,7 +208,7 @@ class Restorer {
         }
       }
     }
-    database_.commit(commit.parts);
+    oversized_.commit(commit.number, commit.parts);
     reached_ = {commit.number, commit.time};
   }
 
@@ -219,6 +225,7 @@ class Restorer {
   Predecessors predecessors_;
   std::vector<Extent> extents_;
   NewDatabase database_;
+  OversizedPages oversized_{database_};
 };
 
 std::optional<ArchiveReader> open_archive(const RestoreOptions& options, std::uint64_t history) {
@@ -286,6 +293,9 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
                       "commit {} was the last",
                       restored.commit));
     }
+  }
+  if (const auto& missing = restorer.missing_objects()) {
+    restored.shortfall = *missing + (restored.shortfall ? ". " + *restored.shortfall : "");
   }
   for (const auto& revision : backup.left_out()) restored.warnings.push_back(revision.warning());
   return restored;
