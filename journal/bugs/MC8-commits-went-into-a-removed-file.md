@@ -25,7 +25,7 @@ that needs no log. `adopt` adds the empty segments that the copy lacks, if the m
 
 **Wrong guess.** At first a signal killed a server that had begun to stop by itself. `scripts/shake` showed that.
 
-**Cost.** One open a second. An archive that was behind gets a gap, which is reported, even if the copy was whole (OE1): the server cannot see the copy. Having `adopt` go back to the earlier log was not tried.
+**Cost.** One open a second. An archive that was behind [could get a gap](OE1-moved-log-left-a-needless-gap.md).
 
 **Left.** The commit's only copy has been deleted, so it is still lost if the server is killed first, has no room to fold, or takes over its 60 s to stop.
 The next start then refuses the log.

@@ -3,6 +3,7 @@
 #include "store/recovery/verify_pages.hpp"
 #include "store/replica/log_outline.hpp"
 #include "store/state/pairing.hpp"
+#include "store/state/unarchived_log.hpp"
 #include "store/store_state.hpp"
 
 namespace strake {
@@ -105,7 +106,10 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
     }
     disk.force_folder(folder);
   }
-  if (!is_original(disk, found.parts_marked)) complete_unneeded_log(disk, found);
+  if (!is_original(disk, found.parts_marked)) {
+    complete_unneeded_log(disk, found);
+    if (!new_history && !found.member) take_back_unarchived_log(disk, found);
+  }
   const auto file = open_existing(disk, root_name);
   if (new_history) {
     // The marks come last, so that a crash leaves a copy that is still not served.

@@ -1,4 +1,5 @@
 #include "store/maintenance/maintenance.hpp"
+#include "store/state/unarchived_log.hpp"
 
 namespace strake::storage {
 namespace {
@@ -399,9 +400,19 @@ void Maintenance::store_all(const ReplayPoint& end) {
   checkpointing_.take([&] {
     while (cleaner_.fold(options_.batch_bytes) == Progress::some) {
     }
-    const bool stored = contents_.backlog.cleaned().commit == end.commit &&
-                        checkpoints_.write(end, log_, options_.receipts_per_file);
-    return stored ? Progress::some : Progress::none;
+    const ReplayPoint unarchived = tail_.releasable(end, /*scarce=*/false);
+    if (contents_.backlog.cleaned().commit != end.commit ||
+        !checkpoints_.write(end, log_, options_.receipts_per_file)) {
+      return Progress::none;
+    }
+    // A checkpoint has the accounts exactly as they were at its replay point.
+    if (unarchived.resume.address < end.resume.address &&
+        contents_.ledger.accounts()
+            .between(unarchived.resume.address, end.resume.address)
+            .empty()) {
+      note_unarchived_log(disk_, checkpoints_.root(), unarchived);
+    }
+    return Progress::some;
   });
 }
 

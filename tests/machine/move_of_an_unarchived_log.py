@@ -19,7 +19,7 @@ from harness import (
 from operating import archived, part_in, put, restore
 
 
-def move_the_log(*, stopped):
+def stop_after_a_move(after_the_copy=None):
     disk = small_disk("20m")
     (disk / "archive").mkdir(mode=0o700)
     Path("archive").symlink_to(disk / "archive")
@@ -28,31 +28,37 @@ def move_the_log(*, stopped):
     make_objects(server.connect(), 2, os.urandom(MIB))
     put(server, "confirmed")
     require(within(HANG_TIME, lambda: "is behind" in server.health()), "the archive to be behind")
-    require(not within(3, server.process.poll), "an idle server")
     log = server.folder / "log"
-
-    def move():
+    with server.frozen():
         succeed(attempt("cp", "-a", log, "moved"))
-        shutil.rmtree(log)
-        log.symlink_to(Path("moved").resolve())
-
-    if stopped:
-        server.stop()
-        move()
-    else:
+        if not after_the_copy:  # So that nothing is logged in between.
+            shutil.rmtree(log)
+    if after_the_copy:
+        after_the_copy(server)
         with server.frozen():
-            move()
-        server.stop()
+            shutil.rmtree(log)
+    log.symlink_to(Path("moved").resolve())
+    server.stop()
     (disk / "filler").unlink()
     succeed(cli("adopt", server.folder, "--current"))
+    return server
+
+
+def test_under_an_idle_server():
+    server = stop_after_a_move()
     server.start()
     put(server, "later")
-    assert within(15, lambda: server.health() == "ok"), server.health()
+    assert within(HANG_TIME, lambda: server.health() == "ok"), server.health()
     server.stop()
+    succeed(cli("verify", server.folder))
     done = restore("restored")
     assert done.returncode == 0, done.stderr
     assert part_in("restored") == "later"
 
 
-def test_under_an_idle_server():
-    move_the_log(stopped=False)
+def test_a_copy_that_lacks_a_commit_leaves_a_gap_and_loses_nothing():
+    server = stop_after_a_move(lambda server: put(server, "not in the copy"))
+    server.start()
+    assert succeed(server.cli("get", "part")) == "not in the copy"
+    put(server, "later")
+    assert within(HANG_TIME, lambda: "has a gap" in server.health()), server.health()
