@@ -1,10 +1,10 @@
-"""A backup that is whole counts, even if it was killed before it told the server."""
+"""A backup that is killed before it tells the server restores, but only the next one counts."""
 
 import itertools
 from pathlib import Path
 
-from harness import Fault, cli, require, succeed, within
-from operating import archived, put
+from harness import HANG_TIME, Fault, cli, require, succeed, within
+from operating import archived, part_in, put
 
 
 def test_just_after_its_manifest():
@@ -20,5 +20,7 @@ def test_just_after_its_manifest():
     put(server, "newer")
     for file in unneeded:
         file.unlink()
-    succeed(cli("restore", f"backup-{forces}", "restored", "--archive", "archive"))
-    assert not within(15, lambda: "has a gap" in server.health()), server.health()
+    succeed(cli("restore", f"backup-{forces}", "restored", "--archive", "archive", "--trial"))
+    assert part_in("restored") == "newer"
+    succeed(server.cli("backup", "next"))
+    assert within(HANG_TIME, lambda: server.health() == "ok"), server.health()
