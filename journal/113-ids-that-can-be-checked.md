@@ -35,3 +35,8 @@ before, and those answers are final. So one made-up id can still get `Misuse` an
 
 Only real ids are now fenced, so guesses take none of the server's memory. Nothing limits them either: about 2^26 find one future id, and cost its owner one rerun.
 A session has 2^35 ids in place of 2^36.
+
+## Can the answer for an earlier id change?
+
+A later review, by a model, found that it cannot. Such an id gets a verdict only once its epoch has ended, and the verdict rests on that epoch's commits alone. Whether it is refused rests on that epoch
+and earlier ones, which have ended too. So the only change is from `Misuse`, which is no verdict, to a final one. `Machine.made_up_ids.of_an_earlier_form_never_change_a_verdict` holds that.

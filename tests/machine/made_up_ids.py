@@ -46,3 +46,24 @@ def test_after_a_restart_and_a_rekey():
         assert db.outcome(unused).outcome == strake.Outcome.aborted
         for wrong in made_up_from(saved):
             expect_misuse(db, wrong)
+
+
+def test_of_an_earlier_form_never_change_a_verdict():
+    """Such an id cannot be checked in a run that ended before this release's first commit."""
+
+    def answer(wrong):
+        try:
+            return server.connect().outcome(wrong).outcome
+        except strake.Misuse:
+            return None
+
+    server = Server()
+    history, epoch, session, _ = server.connect().new_transaction_id().split("-")
+    ids = [f"{history}-{epoch}-{session}-{sequence:x}" for sequence in (1, 2, (1 << 63) + 1)]
+    assert [answer(wrong) for wrong in ids] == [None] * len(ids)
+    for run in range(3):
+        server.stop()
+        server.start()
+        assert {answer(wrong) for wrong in ids} == {strake.Outcome.aborted}
+        make_objects(server.connect(), file=f"run {run}")
+        assert {answer(wrong) for wrong in ids} == {strake.Outcome.aborted}
