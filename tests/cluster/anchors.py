@@ -1,6 +1,7 @@
 """A member's machine knows that its disk has gone back, or that its folder was replaced."""
 
 import contextlib
+import os
 from pathlib import Path
 
 from machines import Cluster
@@ -153,3 +154,18 @@ def test_a_trial_draws_no_client_while_every_member_restarts():
     for machine in cluster.machines:
         machine.start()
     assert cluster.get("part") == "confirmed"
+
+
+def test_the_clusters_status_has_each_members_note():
+    Path("blocked").touch()
+    os.environ["STRAKE_ANCHORS"] = str(Path("blocked/anchors").resolve())
+    cluster = Cluster().form()
+    notes = [f"{machine.name}: this machine cannot remember" for machine in cluster.machines]
+
+    def has_all(text):
+        return all(note in text for note in notes)
+
+    cluster.await_status(
+        lambda status: has_all(str(status.get("notes"))) and not status["problems"]
+    )
+    assert within(HANG_TIME, lambda: has_all(cluster.cli("cluster", "status").stdout))

@@ -37,6 +37,10 @@ void cluster_status(const server::Contact& contact, bool as_json) {
   const std::vector<server::Overview> overviews = contact.survey();
   auto status = server::to_json(overviews.front().status);
   status["problems"] = server::problems_in(overviews);
+  auto& notes = status["notes"] = nlohmann::ordered_json::array();
+  for (const server::Overview& overview : overviews) {
+    for (const std::string& note : overview.notes) notes.push_back(overview.name + ": " + note);
+  }
   write_output(as_json ? status.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace) + '\n'
                        : cluster_text(status));
 }

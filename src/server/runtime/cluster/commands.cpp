@@ -11,6 +11,9 @@ namespace strake::server {
 void MemberHost::attend(const Greeting& greeting, const MemberPort::Reply& reply) {
   Overview overview{.name = self_.name, .own_problems = store_.problems()};
   lookout_.add_problems_to(overview.own_problems);
+  core::HostReport report;
+  resources_.anchor.add_to(report);
+  overview.notes = std::move(report.notes);
   if (std::holds_alternative<AskBootstrap>(greeting.request)) {
     overview.bootstrap = Bootstrap::from(resources_.folder, file());
   }

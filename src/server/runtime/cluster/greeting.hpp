@@ -112,6 +112,7 @@ struct Overview {
   cluster::Status status;
   std::vector<std::string> own_problems;  // Such as a single server could have.
   std::optional<Bootstrap> bootstrap;     // If it was asked for.
+  std::vector<std::string> notes;         // As in core::HostReport.
 };
 
 // A Failure is encoded as in a Post, and the same in every version.
