@@ -53,6 +53,18 @@ void Leadership::on_sealed(const Buffer& group, Time now) {
 void Leadership::on_forced(Time now) {
   for (auto& [name, feed] : feeds_) feed.on_own_force(now);
   compare_standbys(now);
+  tell_of_durable_end(now);
+}
+
+// A standby's anchor takes only what it knows to be durable. Of two in sync, it is all that is left
+// to show an old disk once the primary has died. A later group would bring the news by itself.
+void Leadership::tell_of_durable_end(Time now) {
+  const std::uint64_t end = outflow_.recent.end().address;
+  if (!outflow_.mark || end == told_durable_end_ || log_.progress().durable.address != end) return;
+  told_durable_end_ = end;
+  for (auto& [name, feed] : feeds_) {
+    if (parts_.in_sync(name)) feed.heartbeat(std::nullopt, now);
+  }
 }
 
 void Leadership::compare_standbys(Time now) {
@@ -75,6 +87,7 @@ void Leadership::on_ack(const Name& from, Ack ack, Time now) {
   tell_of_rooms();
   replicate(now);
   compare_standbys(now);
+  tell_of_durable_end(now);
 }
 
 void Leadership::pump(Time now) {

@@ -64,6 +64,7 @@ class Leadership {
   void replicate(Time now);
   void compare_standbys(Time now);
   void tell_of_rooms();
+  void tell_of_durable_end(Time now);
   [[nodiscard]] Names wanted_set(Time now) const;
   void plan_change(Time now);
   [[nodiscard]] bool ready(const Change& change) const;
@@ -74,6 +75,7 @@ class Leadership {
   storage::ReplicatedLog& log_;
   Time expects_answers_from_;  // Not while a member that it hears is unable to follow.
   Outflow outflow_;
+  std::uint64_t told_durable_end_ = 0;
   std::map<Name, Feed> feeds_;  // For every other member, and every one of sets().
   std::map<Name, Probation> probations_;
   std::vector<Address> wanted_members_;

@@ -431,5 +431,19 @@ TEST_F(F14, ASwitchoverToAMemberThatCannotLeadIsRefused) {
   EXPECT_TRUE(serves(a));
 }
 
+class OnlyStandby : public ClusterStage {};
+
+// Its anchor takes only what is visible, and the primary may die before the next heartbeat.
+TEST_F(OnlyStandby, SeesTheLastCommitWithoutAHeartbeat) {
+  drop(c);
+  intercept<Append>(a, b, [](const Append& sent) { return sent.beat ? Fate::lose : Fate::pass; });
+  for (const char* text : {"1", "2", "3"}) {
+    write(p, text);
+    const CommitNumber confirmed = a.store()->newest().commit();
+    EXPECT_TRUE(soon([&] { return b.store()->newest().commit() == confirmed; }, 10ms));
+  }
+  expect_recovery();
+}
+
 }  // namespace
 }  // namespace strake::sim
