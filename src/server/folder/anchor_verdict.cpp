@@ -28,6 +28,17 @@ std::string what_was_served(const CopyState& copy, const Evidence& seen, Currenc
 
 }  // namespace
 
+std::vector<Anchor> witnesses_among(const Anchors& anchors, const Folder& folder,
+                                    const CopyState& copy, const net::Address& address) {
+  std::vector<Anchor> found = anchors.at(address);
+  if (!found.empty() || MemberFile::is_in(folder.directory())) return found;
+  found = anchors.all();
+  std::erase_if(found, [&](const Anchor& anchor) {
+    return judge_copy(copy, anchor.evidence) != Currency::behind;
+  });
+  return found;
+}
+
 std::optional<AnchorObjection> objection_to(const CopyState& copy,
                                             const std::vector<Anchor>& anchors) {
   std::optional<AnchorObjection> worst;
@@ -48,11 +59,13 @@ std::optional<AnchorObjection> objection_to(const Folder& folder,
                                             std::optional<net::Address> address) {
   if (!address) address = last_anchored_address(folder);
   if (!address) return std::nullopt;
-  const std::vector<Anchor> anchors = Anchors(folder.origin(), folder.directory()).at(*address);
-  if (anchors.empty()) return std::nullopt;
+  const Anchors anchors(folder.origin(), folder.directory());
+  const bool is_member = MemberFile::is_in(folder.directory());
+  if ((is_member ? anchors.at(*address) : anchors.all()).empty()) return std::nullopt;
   PosixDisk disk(folder.directory(), PosixDisk::Access::peek);
   const std::uint64_t history = storage::read_root(disk).identity.history;
-  return objection_to(copy_state(folder.directory(), history, outline_of_log(disk)), anchors);
+  const CopyState copy = copy_state(folder.directory(), history, outline_of_log(disk));
+  return objection_to(copy, witnesses_among(anchors, folder, copy, *address));
 }
 
 void refuse_old_folder(const Directory& database, const AnchorObjection& objection) {

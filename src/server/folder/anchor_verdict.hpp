@@ -11,6 +11,11 @@ struct AnchorObjection {
   std::filesystem::path anchor;
 };
 
+// Those that judge a start at this address. A single server that has none there answers to those
+// of other addresses that it is behind. Members of one machine are rightly behind each other.
+[[nodiscard]] std::vector<Anchor> witnesses_among(const Anchors& anchors, const Folder& folder,
+                                                  const CopyState& copy,
+                                                  const net::Address& address);
 // Nothing if the copy is current for all of them.
 [[nodiscard]] std::optional<AnchorObjection> objection_to(const CopyState& copy,
                                                           const std::vector<Anchor>& anchors);

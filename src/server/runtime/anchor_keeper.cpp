@@ -54,8 +54,8 @@ std::optional<AnchorObjection> AnchorKeeper::judge(std::uint64_t history, const 
   if (has_served_) return std::nullopt;
   const Anchors anchors(log.accounts ? log.accounts->server.origin : folder_.origin(),
                         folder_.directory());
-  auto objection =
-      objection_to(copy_state(folder_.directory(), history, log), anchors.at(address_));
+  const CopyState copy = copy_state(folder_.directory(), history, log);
+  auto objection = objection_to(copy, witnesses_among(anchors, folder_, copy, address_));
   if (objection) was_refused_ = true;
   return objection;
 }
