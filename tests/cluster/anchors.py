@@ -4,7 +4,7 @@ import contextlib
 import os
 from pathlib import Path
 
-from machines import Cluster
+from machines import PORT, Cluster
 
 from harness import (
     HANG_TIME,
@@ -13,6 +13,8 @@ from harness import (
     lineage,
     lose_anchors,
     pass_for_snapshot,
+    prepare_machine,
+    skip_without,
     succeed,
     within,
 )
@@ -114,6 +116,25 @@ def test_a_folder_from_before_the_cluster_is_refused():
     put_back()
     with cluster.machines[1].frozen(), cluster.machines[2].frozen():
         expect_refusal_alone(first)
+
+
+def test_a_folder_from_before_a_cluster_with_host_names_is_refused():
+    cluster = Cluster(wired=True)
+    first = cluster.machines[0]
+    Path("hosts").write_text(f"{first.host} db1\n")
+    skip_without("PRIVATE_MOUNTS" in os.environ, "mounts of its own")
+    prepare_machine("mount", "--bind", "hosts", "/etc/hosts")
+    first.address = f"db1:{PORT}"
+    succeed(cli("init", first.folder))
+    first.serve_alone()
+    first.stop()
+    put_back, first.flags = first.snapshot(), []
+    cluster.begin()
+    cluster.put("part", "confirmed")
+    cluster.await_anchors(first)
+    first.stop()
+    put_back()
+    expect_refusal_alone(first)
 
 
 def test_an_earlier_restore_with_a_fast_clock_is_refused():

@@ -227,3 +227,21 @@ def test_an_anchor_needs_no_home_and_root_sees_it():
     (restored := Path("/var/tmp/restored")).mkdir()
     os.chown(restored, 54321, 54321)
     assert "changes to the accounts" in cli("restore", "backup", restored).stderr
+
+
+def test_root_keeps_the_anchor_of_the_user_whose_folder_it_serves():
+    skip_without(os.geteuid() == 0 and not Path.cwd().is_relative_to("/var"), "root, outside /var")
+    for folder in "/var/lib", "/var/tmp":  # So that the real machine is left alone.
+        mount(folder, "-t", "tmpfs", "-o", "mode=1777", "empty")
+    os.environ["XDG_STATE_HOME"] = str(Path.cwd())
+    os.environ["STRAKE_ANCHORS"] = users = "/var/tmp/strake-anchors-54321"
+    (server := Server()).stop()
+    succeed(attempt("chown", "-R", "54321:54321", server.folder, users))
+    del os.environ["STRAKE_ANCHORS"]
+    server.start()
+    put(server, "confirmed")
+    commit = server.status()["commit"]
+    server.stop()
+    os.environ["STRAKE_ANCHORS"] = users
+    assert anchored_commit(server.address) == commit
+    assert [anchor.stat().st_uid for anchor in anchors()] == [54321]

@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include "folder/member_file.hpp"
 #include "store/accounts.hpp"
 #include "store/state/root.hpp"
 
@@ -93,9 +94,15 @@ Directory made_privately(const fs::path& path) {
   return path.has_filename() ? parent.make_child(path.filename()) : parent;
 }
 
+// A member that has a host's name listens on every interface. But two such names are two members,
+// which may share a home folder.
 bool overlap(const net::Address& one, const net::Address& other) {
-  return one.port == other.port &&
-         (one.host == other.host || one.host == any_host || other.host == any_host);
+  if (one.port != other.port) return false;
+  if (one.host == other.host || one.host == any_host || other.host == any_host) return true;
+  const std::string first = etcd_listening_for(one).host;
+  const std::string second = etcd_listening_for(other).host;
+  const bool has_name = first == "0.0.0.0" || second == "0.0.0.0";
+  return has_name ? first != second : first == second;
 }
 
 std::string anchor_name(net::Address address) {
@@ -147,9 +154,12 @@ Anchors::Anchors(std::string_view origin, const std::optional<Directory>& databa
       owner_(user_of(database)),
       places_(anchor_places(geteuid())) {
   if (owner_ == geteuid()) return;
-  for (fs::path& place : anchor_places(owner_)) {
-    if (std::ranges::count(places_, place) == 0) places_.push_back(std::move(place));
-  }
+  // Root writes where the owner's server does, if it has, since that cannot read root's anchors.
+  const std::vector<fs::path> owners = anchor_places(owner_);
+  const bool is_in_use = owner_of(owners.front() / name_) == owner_;
+  std::erase_if(places_,
+                [&](const fs::path& place) { return std::ranges::count(owners, place) > 0; });
+  places_.insert(is_in_use ? places_.begin() : places_.end(), owners.begin(), owners.end());
 }
 
 // Whoever could write there could stop the server.
