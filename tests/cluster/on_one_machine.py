@@ -7,7 +7,7 @@ from pathlib import Path
 
 from machines import PORT, take_own_network
 
-from harness import HANG_TIME, Server, cli, skip_without, succeed, within
+from harness import HANG_TIME, Server, anchors, cli, skip_without, succeed, within
 from operating import part_in, restore
 
 
@@ -55,6 +55,21 @@ def test_a_copy_is_not_adopted_unasked():
     Path("yard/port").write_text(f"{PORT + 200}\n")
     with started() as done:
         assert done.returncode == 22, done.stderr
+
+
+def test_an_earlier_restore_is_not_adopted_unasked():
+    single_server()
+    succeed(cli("restore", "backup", "earlier"))
+    with started() as done:
+        succeed(done)
+        assert within(HANG_TIME, lambda: anchors(f"127.0.0.1:{PORT + 200}"))
+    Path("yard").rename("current")
+    Path("earlier").rename("yard")
+    with started() as done:
+        assert done.returncode == 19, done.stderr
+    succeed(cli("adopt", "yard", "--current"))
+    with started() as done:
+        succeed(done)
 
 
 def test_no_member_speaks_for_a_dissolved_cluster():

@@ -11,6 +11,7 @@
 #include "cli/member_commands.hpp"
 #include "cli/streams.hpp"
 #include "etcd/home.hpp"
+#include "folder/anchor_verdict.hpp"
 #include "folder/errors.hpp"
 #include "folder/kinds.hpp"
 #include "runtime/cluster/overview.hpp"
@@ -89,7 +90,12 @@ void create(const fs::path& top, unsigned port, std::size_t memory) {
       throw WrongFolder(
           fmt::format("{} is one member's folder; run `strake serve` on it", top.string()));
     }
-    require_servable(Folder(top));
+    const Folder database(top);
+    require_servable(database);
+    // Once it has been moved and adopted, it replaces whatever was served there.
+    if (const auto objection = objection_to(database, servers_in(top).front().address(port))) {
+      refuse_old_folder(database.directory(), *objection);
+    }
     for (const char* part : store_folders) require_movable(top, part);
   }
   for (const Server& server : servers_in(top)) require_free_ports(server.address(port), "--port");
