@@ -1,14 +1,16 @@
 """Every member knows the cluster's archive, and looks for it."""
 
 import os
+import shutil
 from pathlib import Path
 
 from machines import Cluster
 
-from harness import HANG_TIME, cli, succeed, within, without_anchors
+from harness import HANG_TIME, attempt, cli, succeed, within, without_anchors
 from operating import part_in, restore
 
 WRONG_FOLDER = 15
+INCOMPLETE = 23
 
 
 def archived_cluster(*flags):
@@ -163,3 +165,36 @@ def test_a_primary_that_requires_the_archive_and_lacks_it_hands_over():
     cluster.cli("cluster", "switchover", "--to", standby.name)
     assert within(HANG_TIME, lambda: "handing over" in standby.log().split(" ready on ")[-1])
     expect_to_restore_from(cluster)
+
+
+def test_a_member_that_leads_with_a_copy_marks_the_archive():
+    without_anchors()
+    cluster = archived_cluster()
+    standby = cluster.roles()[1]
+    standby.stop()
+    succeed(attempt("cp", "-a", "archive", "copy"))
+    standby.flags = ["--archive", Path("copy").resolve()]
+    standby.start()
+    cluster.await_whole()
+    cluster.switch_over("--to", standby.name)
+    cluster.put("part", "in the copy")
+
+    def is_never_silently_short():
+        shutil.rmtree("restored", ignore_errors=True)
+        done = restore("restored")
+        return done.returncode == INCOMPLETE or (
+            done.returncode == 0 and int(done.stdout.split()[2]) > 1  # After another failover.
+        )
+
+    assert within(HANG_TIME, is_never_silently_short)
+
+
+def test_a_member_that_an_earlier_release_told_of_an_archive_asks_for_it():
+    cluster = Cluster()
+    member = cluster.machines[0]
+    member.enter("init")
+    archive = Path("archive").resolve()
+    (member.folder / "archive-link").write_text(f"{0:016x} \0{member.folder}\0{archive}")
+    member.start()
+    cluster.url = succeed(cli("url", member.folder))
+    cluster.await_problem(f"strake archive set DIR {archive}")

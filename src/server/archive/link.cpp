@@ -12,7 +12,7 @@ namespace {
 
 // The file has the fingerprint of the database's folder, a space, the path of its history's folder
 // in the archive, a zero and its own path. Earlier formats left the first path empty for an archive
-// that they had yet to reach.
+// that they had yet to reach, and release 0.4 then added another zero and that archive's path.
 
 constexpr std::string_view skipped{"\0skipped", 8};  // This may follow.
 
@@ -49,11 +49,12 @@ ArchiveLink read_link(const Directory& database) {
   std::istringstream fields(text);
   std::string print;
   std::getline(fields, print, ' ');
-  std::array<std::string, 2> paths;
+  std::array<std::string, 3> paths;
   for (std::string& path : paths) std::getline(fields, path, '\0');
-  const auto& [folder, home] = paths;
+  const auto& [folder, home, unreached] = paths;
   if (!home.starts_with('/')) return {};
-  return {std::filesystem::path(folder).parent_path(), text.starts_with(link_prefix(database))};
+  return {std::filesystem::path(folder).parent_path(), text.starts_with(link_prefix(database)),
+          unreached.starts_with('/') ? unreached : ""};
 }
 
 void link_archive(const Directory& database, const std::filesystem::path& folder) {

@@ -10,8 +10,9 @@ namespace strake {
 inline constexpr const char* archive_link_file = "archive-link";
 
 struct ArchiveLink {
-  std::filesystem::path archive;  // Empty if it is unknown.
-  bool is_own = false;            // The link was not copied from another folder.
+  std::filesystem::path archive;    // Empty if it is unknown.
+  bool is_own = false;              // The link was not copied from another folder.
+  std::filesystem::path unreached;  // Where an earlier format was told of one that it never used.
 };
 
 // A blank one if it is missing or cannot be read.

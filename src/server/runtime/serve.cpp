@@ -210,6 +210,7 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
     const auto health = std::make_shared<ServerHealth>(
         folder, disk, std::bind_front(&AnchorKeeper::add_to, &anchor));
     ServerHealth& server_health = *health;
+    mark_left_archives(*choice, store);
     std::optional<Archiving> archiving;
     if (archive) {
       archiving.emplace(

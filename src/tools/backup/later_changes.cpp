@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "archive/earlier_takeovers.hpp"
+#include "archive/identity.hpp"
 #include "backup/dating.hpp"
 
 namespace strake::backup {
@@ -108,6 +109,15 @@ std::optional<Accounts> newest_accounts(const ArchiveReader& archive, AccountRep
   return replay.accounts();
 }
 
+// How the history went on, if it has left. The record that says so is the last that `archive` gets.
+std::optional<std::string> departure_of(std::uint64_t history, const ArchiveSetting& last,
+                                        const std::filesystem::path& archive) {
+  if (last.history != history) return std::nullopt;
+  if (last.stopped) return "with no archive";
+  if (is_another_archive({archive, last.identity, archive})) return "archiving in " + last.path;
+  return std::nullopt;
+}
+
 std::vector<Extent> readable_extents(const Directory& folder, std::uint64_t history,
                                      CommitNumber file) {
   std::vector<Extent> extents;
@@ -160,6 +170,13 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
   std::ranges::sort(spans, {},
                     [](const Span& span) { return std::pair(span.depth, span.newest.changed); });
   spans.insert(spans.begin(), {accounts_, newest_accounts(own, restored, doubts_).value()});
+  const ArchiveSetting& last = spans.front().newest.archive;
+  departure_ = departure_of(own.history(), last, archive);
+  if (departure_) {
+    doubts_.push_back("the database went on " + *departure_);
+  } else {
+    accounts_.archive = last;  // It may have been set or moved since the restored commit.
+  }
   for (const Span& span : spans) {
     keep_revocations(span);
     note_additions(span);
@@ -248,6 +265,10 @@ std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& oth
   if (!follows && !went_on && !changed && !may_have_changed) return std::nullopt;
   doubts_.insert(doubts_.end(), doubts.begin(), doubts.end());
   if (!newest) return std::nullopt;
+  if (const auto how = departure_of(other.history(), newest->archive, archive_); how && !given_up) {
+    doubts_.push_back(fmt::format("history {} went on {}", name, *how));
+    lacks_commits_ = true;
+  }
   return Span{first.value_or(*newest), *newest, " in history " + name, given_up, depth.value_or(0)};
 }
 

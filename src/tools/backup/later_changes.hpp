@@ -24,6 +24,8 @@ class LaterChanges {
   // Whether the database has gone on in a later history, with commits that no restore from this
   // backup can have. One that it has gone back from does not count.
   [[nodiscard]] bool lacks_commits() const { return lacks_commits_; }
+  // How the backup's history went on, if it has left this archive.
+  [[nodiscard]] const std::optional<std::string>& departure() const { return departure_; }
   // Every history of the database counts here, whether or not it is later.
   [[nodiscard]] const Predecessors& predecessors() const { return predecessors_; }
 
@@ -59,6 +61,7 @@ class LaterChanges {
   std::set<std::uint64_t> known_;  // Digests of the salts that need no naming as additions.
   std::vector<std::string> histories_;
   bool lacks_commits_ = false;
+  std::optional<std::string> departure_;
   std::vector<std::string> kept_;
   std::vector<std::string> undone_;
   std::vector<std::string> doubts_;

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "accounts/accounts.hpp"
-#include "archive/identity.hpp"
 #include "backup/known_changes.hpp"
 #include "backup/later_changes.hpp"
 #include "backup/new_database.hpp"
@@ -114,7 +113,10 @@ class Restorer {
           "that one, if there is any";
     }
     note_unconfirmed(own);
-    if (!until_) note_if_left(archive);
+    if (later.departure() && !until_) {
+      reached_.shortfall =
+          fmt::format("The database went on {}. Any later commits are missing", *later.departure());
+    }
     // An earlier format names no archive, and its mount point must not pass for a new one.
     if (accounts_->archive.path.empty()) accounts_->archive.path = absolute(archive);
   }
@@ -153,16 +155,6 @@ class Restorer {
 
  private:
   [[nodiscard]] bool arrived() const { return until_ == reached_.commit; }
-
-  // The record of `strake archive` is the last that the earlier archive is given.
-  void note_if_left(const std::filesystem::path& archive) {
-    const ArchiveSetting& last = replay_.accounts().value().archive;
-    if (last.history != backup_.inventory.history) return;
-    if (!last.stopped && !is_another_archive({archive, last.identity, archive})) return;
-    reached_.shortfall =
-        fmt::format("The database went on {}. Any later commits are missing",
-                    last.stopped ? "with no archive" : "archiving in " + last.path);
-  }
 
   // A cluster's primary writes the tail beside its standbys, and the end once they have answered.
   void note_unconfirmed(const ArchiveReader& archive) {

@@ -52,10 +52,20 @@ Directory make_archive(const std::filesystem::path& path, const Folder& database
 void change_archive(const Folder& database, const ArchiveSetting& setting,
                     const std::string& news) {
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+  const std::filesystem::path earlier = read_link(database.directory()).archive;
+  const bool leaves = !earlier.empty() && (setting.stopped || !is_same_path(earlier, setting.path));
   AccountAdmin admin(database);
   const bool changed = admin.change_archive(setting);
   fmt::print(stderr, "{}\n", printable(news));
-  admin.close([&](const std::string& /*why*/) { ExitDeadline().set(time_to_leave_archive, 0); });
+  admin.close([&](const std::string& why) {
+    if (leaves) {
+      fmt::print(stderr,
+                 "strake: the archive in {} has not been told, so a restore from it may lack later "
+                 "commits without saying so: {}\n",
+                 printable(earlier.string()), printable(why));
+    }
+    ExitDeadline().set(time_to_leave_archive, 0);
+  });
   if (!changed || !database.announced()) return;
   try {
     AccountAdmin again(database);

@@ -23,6 +23,8 @@ ArchiveSetting unlogged_setting(const std::optional<std::filesystem::path>& name
     const bool is_ancestors = state.history != 0 && state.history != history;
     return {.path = link.archive, .history = link.is_own && !is_ancestors ? history : 0};
   }
+  // A member that never led cannot tell whether its cluster used that archive, so it asks.
+  if (!named && MemberFile::is_in(database)) return {.path = link.unreached};
   const bool had_files =
       ArchiveState::is_in(database) ? state.identity.has_value() : folder.is_inherited();
   return {.path = named && had_files ? absolute(*named) : ""};
@@ -39,6 +41,8 @@ ArchiveChoice::ArchiveChoice(const std::optional<std::filesystem::path>& named,
       named_(named ? std::optional(absolute(*named)) : std::nullopt),
       logged_(accounts && !is_blank(accounts->archive) ? accounts->archive
                                                        : unlogged_setting(named, folder, history)) {
+  const ArchiveLink link = read_link(folder.directory());
+  if (link.is_own && !link.archive.empty()) earlier_paths_.insert(link.archive);
 }
 
 ArchiveChoice::ArchiveChoice(const Folder& folder, std::uint64_t history,
@@ -54,7 +58,22 @@ void ArchiveChoice::learn(const std::optional<Accounts>& accounts) {
   const MutexLock lock(mutex_);
   changed_ |= logged_.stopped != next.stopped ||
               (logged_.identity != 0 && logged_.history == history_ && logged_ != next);
+  if (logged_.history == history_ && logged_ != next) earlier_paths_.insert(logged_.path);
   logged_ = next;
+}
+
+std::set<std::filesystem::path> ArchiveChoice::other_paths() const {
+  const auto used = place();
+  const MutexLock lock(mutex_);
+  std::set<std::filesystem::path> paths = earlier_paths_;
+  if (used && !used->is_new()) paths.insert(used->usual);
+  std::erase_if(paths, [&](const auto& path) { return used && is_same_path(path, used->path); });
+  return paths;
+}
+
+void ArchiveChoice::forget_earlier_paths() {
+  const MutexLock lock(mutex_);
+  earlier_paths_.clear();
 }
 
 bool ArchiveChoice::heeds_setting() const {

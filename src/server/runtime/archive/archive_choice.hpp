@@ -1,4 +1,6 @@
 #pragma once
+#include <set>
+
 #include "archive/identity.hpp"
 #include "base/mutex.hpp"
 #include "folder/folder.hpp"
@@ -22,6 +24,9 @@ class ArchiveChoice {
   void learn(const std::optional<Accounts>& accounts);
 
   [[nodiscard]] std::optional<ArchivePlace> place() const;
+  // Where else the database has had an archive.
+  [[nodiscard]] std::set<std::filesystem::path> other_paths() const;
+  void forget_earlier_paths();
   // What the log should say, once the archive at place() has shown this identity.
   [[nodiscard]] ArchiveSetting setting_with(std::uint64_t identity) const;
   // For an operator: why there is no archive, or why the setting does not count.
@@ -39,6 +44,7 @@ class ArchiveChoice {
   mutable Mutex mutex_;
   std::optional<std::filesystem::path> named_ STRAKE_GUARDED_BY(mutex_);
   ArchiveSetting logged_ STRAKE_GUARDED_BY(mutex_);
+  std::set<std::filesystem::path> earlier_paths_ STRAKE_GUARDED_BY(mutex_);
   bool changed_ STRAKE_GUARDED_BY(mutex_) = false;
 };
 

@@ -8,10 +8,29 @@
 #include "runtime/archive/archiver.hpp"
 
 namespace strake::server {
+namespace {
+
+// Such an archive is often gone or hung, and clients are waiting.
+constexpr Duration time_to_mark_left_archive = std::chrono::milliseconds(300);
+
+}  // namespace
 
 void mark_what_archive_lacks(ArchiveGate& gate, const ArchivePlace& archive, const Store& store) {
   gate.mark_in(archive.path / history_folder_name(store.history()),
                {store.epochs().back().after, mark_of(store.accounts()).revision});
+}
+
+void mark_left_archives(const ArchiveChoice& choice, const Store& store) {
+  const std::filesystem::path used = choice.place().value_or(ArchivePlace{}).path;
+  const std::string name = history_folder_name(store.history());
+  const ArchiveMark mark{.feared = store.epochs().back().after + 1};
+  for (const std::filesystem::path& other : choice.other_paths()) {
+    const net::Errand<> marking("strake-mark", [other, used, name, mark] {
+      std::error_code absent;
+      if (!equivalent(other, used, absent)) mark.write(Directory(other / name));
+    });
+    std::ignore = marking.ends_within(time_to_mark_left_archive);
+  }
 }
 
 // Whoever next uses the archive reports a failure.
@@ -34,6 +53,7 @@ StoreOptions with_log_kept_for_archive(StoreOptions options) {
 
 void catch_up_archive(const ArchiveChoice& choice, const Folder& folder, Store& store,
                       const OnUnarchived& on_unarchived) {
+  mark_left_archives(choice, store);
   const auto archive = choice.place();
   if (!archive) {
     if (const auto doubt = choice.doubt()) on_unarchived(*doubt);

@@ -39,6 +39,8 @@ void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_ar
   has_chosen_ = true;
   const std::optional<ArchivePlace> archive = resources_.archive->place();
   lock.unlock();
+  mark_left_archives(*resources_.archive, store_);
+  resources_.archive->forget_earlier_paths();  // One that hangs would slow every takeover.
   if (archive) {
     const auto report_loss = [&primary_lease](const Alarm& alarm) {
       try {

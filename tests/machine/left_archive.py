@@ -1,0 +1,132 @@
+"""A restore from an archive that the database has left says so."""
+
+import shutil
+from pathlib import Path
+
+from harness import (
+    HANG_TIME,
+    anchored_commit,
+    cli,
+    succeed,
+    within,
+    without_anchors,
+)
+from operating import archived, put, restore, serve_instead
+
+INCOMPLETE = 23
+
+
+def expect_to_be_called_short(server):
+    put(server, "confirmed")
+    attempts = iter(range(100_000))
+    assert within(HANG_TIME, lambda: restore(f"try-{next(attempts)}").returncode == INCOMPLETE)
+
+
+def replaced(*flags):
+    """Its new history has no commits yet."""
+    server = archived()
+    server.stop()
+    succeed(restore("new"))
+    serve_instead(server, "new", *flags)
+    return server
+
+
+def copied():
+    without_anchors()
+    server = archived()
+    server.stop()
+    shutil.copytree("archive", "copy")
+    return server
+
+
+def test_for_a_copy_that_a_start_names():
+    server = copied()
+    serve_instead(server, server.folder, "--archive", Path("copy").resolve())
+    expect_to_be_called_short(server)
+    server.stop()
+    done = cli("restore", "backup", "whole", "--archive", "copy")
+    assert (done.returncode, done.stderr) == (0, "")
+
+
+def test_for_a_copy_that_is_set():
+    server = copied()
+    succeed(cli("archive", "set", server.folder, "copy"))
+    serve_instead(server, server.folder)
+    expect_to_be_called_short(server)
+
+
+def test_for_a_copy_that_a_command_is_the_first_to_use():
+    server = copied()
+    succeed(cli("archive", "set", server.folder, "copy"))
+    server.account("later", "read-write")
+    serve_instead(server, server.folder)
+    expect_to_be_called_short(server)
+
+
+def test_not_for_another_path_to_the_same_folder():
+    server = archived()
+    Path("link").symlink_to("archive")
+    serve_instead(server, server.folder, "--archive", Path("link").absolute())
+    server.stop()
+    done = restore("restored")
+    assert (done.returncode, done.stderr) == (0, "")
+
+
+def test_while_it_was_not_mounted():
+    without_anchors()
+    server = archived()
+    server.stop()
+    Path("archive").rename("away")
+    done = cli("archive", "stop", server.folder)
+    assert done.returncode == 0 and "has not been told" in done.stderr, done
+    Path("away").rename("archive")
+    serve_instead(server, server.folder)
+    expect_to_be_called_short(server)
+
+
+def test_in_a_later_history():
+    without_anchors()
+    server = replaced("--archive", Path("archive").resolve())
+    server.stop()
+    succeed(cli("archive", "set", server.folder, "second"))
+    done = restore("restored")
+    assert done.returncode == INCOMPLETE and "went on archiving in" in done.stderr, done
+
+
+def test_for_a_later_history_that_never_had_it():
+    server = replaced()
+    before = server.status()["commit"]
+    put(server, "confirmed")
+    assert within(HANG_TIME, lambda: anchored_commit(server.address) > before)
+    server.kill()
+    done = restore("restored")
+    assert done.returncode == INCOMPLETE and "this machine has served" in done.stderr, done
+
+
+def test_of_changes_to_the_accounts_with_until():
+    server = archived()
+    commit = server.status()["commit"]
+    put(server, "a mistake")
+    server.stop()
+    succeed(cli("archive", "stop", server.folder))
+    done = cli("restore", "backup", "restored", "--archive", "archive", "--until", commit)
+    assert done.returncode == 0 and "cannot know of all later changes" in done.stderr, done
+
+
+def test_not_if_it_has_come_back():
+    server = archived()
+    server.stop()
+    succeed(cli("archive", "stop", server.folder))
+    serve_instead(server, server.folder)
+    put(server, "while it was stopped")
+    commit = server.status()["commit"]
+    put(server, "a mistake")
+    server.stop()
+    succeed(cli("archive", "set", server.folder, "archive"))
+    serve_instead(server, server.folder)
+    assert within(HANG_TIME, lambda: server.health() == "ok"), server.health()
+    server.stop()
+    done = cli("restore", "backup", "restored", "--archive", "archive", "--until", commit)
+    assert (done.returncode, done.stderr) == (0, "")
+    serve_instead(server, "restored", "--archive", Path("archive").resolve())
+    assert "archive" in server.status()
