@@ -113,9 +113,13 @@ void Member::on_lost_commit(const std::string& reason, Time now) {
 void Member::on_witness(const Evidence& evidence, Time now) {
   State& state = *state_;
   if (!evidence.from_serving_quorum) return state.take_witness(evidence, now);
-  const CopyState own{.lineage = state.parts.settings.lineage,
+  const Lineage& lineage = state.parts.settings.lineage;
+  // A cluster that has formed serves only as a quorum, and then stops the one that it lists.
+  const bool will_outrank = state.parts.membership.stage == Stage::formed &&
+                            lineage.replaces(evidence.lineage.generation);
+  const CopyState own{.lineage = lineage,
                       .history = state.parts.membership.history,
-                      .is_serving_quorum = state.in_serving_quorum(now)};
+                      .is_serving_quorum = will_outrank || state.in_serving_quorum(now)};
   if (judge_copy(own, evidence) == Currency::replaced) state.parts.host.give_way_to(evidence);
 }
 
