@@ -153,4 +153,5 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 117 [A client for Windows](117-a-client-for-windows.md)
 - 118 [The .NET package](118-the-dotnet-package.md)
 - 120 [An independent test of ordinary transactions in 0.5.0](120-testing-ordinary-transactions.md)
+- 121 [An independent test of a cluster's operations](121-testing-a-clusters-operations.md)
 - 122 [An independent test of anchors and lineages](122-testing-anchors-and-lineages.md)
