@@ -71,6 +71,18 @@ class Vigil {
   std::optional<Monitor> monitor_;
 };
 
+// Why to go on waiting after that reading. The next start judges any refusal.
+std::optional<std::string> obstacle_after(const net::Errand<std::optional<std::string>>& reading,
+                                          bool was_missing) {
+  try {
+    return reading.result();
+  } catch (const WrongFolder& another) {
+    if (was_missing) return another.what();  // `archive set` may be about to log that one.
+  } catch (const Error&) {                   // NOLINT(bugprone-empty-catch): see above.
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 ArchiveWait::ArchiveWait(net::Address metrics)
@@ -110,14 +122,9 @@ Ending ArchiveWait::sit_out() {
       accounts_due = LeaseClock::now() + between_reading_accounts;
     }
     const bool ended = reading_->ends_within(look_interval);
-    std::optional<std::string> obstacle;
-    try {
-      obstacle = ended ? reading_->result() : place_.path.string() + " has not answered";
-      was_missing |= ended;
-    } catch (const WrongFolder& another) {
-      if (was_missing) obstacle = another.what();  // `archive set` may be about to log that one.
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next start judges.
-    }
+    const std::optional<std::string> obstacle =
+        ended ? obstacle_after(*reading_, was_missing) : place_.path.string() + " has not answered";
+    was_missing |= ended;
     patience_ = usual_reading + 2 * (LeaseClock::now() - began_);
     if (!obstacle) break;
     if (!vigil) vigil.emplace(metrics_, folder, *obstacle);

@@ -64,7 +64,6 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
     look_.reset();
     verdict_ = Verdict::none;
     began_ = Time::min();
-    was_only_another_ = true;
     set_lack(std::nullopt);
   }
   if (!place) return;
@@ -90,8 +89,9 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
 
 // A log that is behind may name an archive that the cluster has since left.
 void ArchiveLookout::take(const Sighting& sighting, bool log_is_current) {
-  if (!sighting.refusal) was_only_another_ = false;
-  if (was_only_another_ && log_is_current) std::rethrow_exception(sighting.refusal);
+  if (!sighting.refusal && sought_.identity != 0) was_only_another_ = false;
+  if (sighting.refusal && was_only_another_ && log_is_current)
+    std::rethrow_exception(sighting.refusal);
   set_lack(sighting.lack);
   has_judged_ = judges_;
   if (judges_) verdict_ = sighting.verdict;

@@ -52,7 +52,7 @@ class ArchiveLookout {
   bool has_judged_ = false;
   Verdict verdict_ = Verdict::none;
   bool lacks_ = false;
-  bool was_only_another_ = true;  // Each look at this place has found another archive.
+  bool was_only_another_ = true;  // Each look for a logged archive has found another.
   bool has_seen_service_ = false;
   std::atomic<bool> skipped_ = false;
 
