@@ -69,6 +69,8 @@ The faults overlapped: kills, pauses, cuts, power cuts, slow, full and failing d
 | 2 | Before these fixes | 132 | 41,527 | 1,849,620 | The killed `etcd --version` |
 | 2 | With them | 169 | 35,345 | 728,806 | None |
 | 3 | With them, and half the clients shaken | 163 | 29,717 | 701,397 | None |
+| 4 | With them, and mostly kills and lost disks | 112 | 18,097 | 696,256 | None |
+| 5 | At ec405d3d | 106 | 41,102 | 926,846 | None |
 
 ## Not tried
 
