@@ -82,6 +82,20 @@ exit code. Only the one that is about an anchor met one.
 | `required_archive` | A client with 3 s might never have connected. One test then passed with no commit at all |
 | `archive_identity`, `shared_archive`, `witnesses` | One look at `/health` or the metrics, or one try of 10 s |
 
+The tests that this changed were shaken 6 to 15 times each, and the cluster's `archive_begun_afresh` 36 times after its second fix. Those with only a longer wait in `anchors`, `witnesses`,
+`shared_archive`, `archive_identity` and `replaced_folder` ran once or twice, and the C++ ones once, but for W9's 15. None ran under a sanitizer.
+
+## Later changes
+
+These were read up to 475ff644, and not run.
+
+| Test | Verdict |
+|---|---|
+| KE10, now `killed_backup_is_not_noted` | It no longer forbids the false report of a gap. That never passed, and is a limit |
+| OE1, now `move_of_an_unarchived_log` | It must pass now, and waits 60 s for health where the expected failure waited 15 |
+| `whose_holdings.the_problem_of_space` | It finds the same names in the status, since `/health` leaves them out |
+| `shared_archive.a_member_that_leads_with_a_copy_marks_the_archive` | New. It restores until one says that it is short, so it shows that the mark comes, and not that it comes first |
+
 ## Promises
 
 P1 to P7 and the limits' tables are unchanged. One wait is new: during a backlog, a split waits up to 0.9 s for a holder, and others wait with it. The changelog now says so.
