@@ -36,45 +36,24 @@ TEST_F(BusyLeaf, KD1IsNotLeftHalfSplitBehindACrowd) {
   EXPECT_LT(sizes / size / keys_each, 320 << 10);
 }
 
-class LeafWithASlowReader : public BusyLeaf {
- protected:
-  // Overfills the leaf while another update holds one of its keys for that long.
-  std::size_t size_after_split(Duration held, bool in_backlog = true) {
-    const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("log"); });
-    const auto key = [](int number) { return fmt::format("{:<500}", number); };
-    a.db.update([&](Transaction& txn) { txn.bind(index, key(999), p); });
-    Transaction slow = b.db.begin();
-    EXPECT_EQ(slow.lookup(index, key(999)), p);
-    set(slow, q, "1");
-    b.exchange();  // The server learns of the key's lock.
-    if (in_backlog) server.note_backlog();
-    auto fill = a.start([&] {
-      a.db.update([&](Transaction& txn) {
-        for (int number = 500; number < 530; ++number) txn.bind(index, key(number), p);
-      });
+// Everyone else who uses the leaf would wait with the split.
+TEST_F(BusyLeaf, IsNotSplitWhileAReaderIsPastItsGrace) {
+  const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("log"); });
+  const auto key = [](int number) { return fmt::format("{:<500}", number); };
+  a.db.update([&](Transaction& txn) { txn.bind(index, key(999), p); });
+  Transaction slow = b.db.begin();
+  EXPECT_EQ(slow.lookup(index, key(999)), p);
+  set(slow, q, "1");
+  b.exchange();  // The server learns of the key's lock.
+  const Duration took = timed([&] {
+    a.db.update([&](Transaction& txn) {
+      for (int number = 500; number < 530; ++number) txn.bind(index, key(number), p);
     });
-    pass(held);
-    EXPECT_NO_THROW(slow.commit());
-    fill.get();
-    const PageId first_leaf = static_cast<PageId>(index) + 1;
-    return server.store().read(first_leaf, server.store().newest(), false).size();
-  }
-};
-
-// In a backlog, some holder always is.
-TEST_F(LeafWithASlowReader, IsSplitThoughTheReaderIsPastItsGrace) {
-  EXPECT_LE(size_after_split(10 * settings.first_patience), limits::page);
-}
-
-// Those who use the leaf would wait with the split.
-TEST_F(LeafWithASlowReader, IsNotWaitedForOnceTheBacklogHasGone) {
-  server.note_backlog();
-  pass(settings.longest_patience);
-  EXPECT_GT(size_after_split(10 * settings.first_patience, false), limits::page);
-}
-
-TEST_F(LeafWithASlowReader, StaysWholeRatherThanOverruleIt) {
-  EXPECT_GT(size_after_split(3 * settings.longest_patience), limits::page);
+  });
+  EXPECT_LT(took, 3 * settings.first_patience);
+  EXPECT_NO_THROW(slow.commit());
+  const PageId first_leaf = static_cast<PageId>(index) + 1;
+  EXPECT_GT(server.store().read(first_leaf, server.store().newest(), false).size(), limits::page);
 }
 
 }  // namespace

@@ -23,7 +23,6 @@ class Server {
     return serving() && process_->maintained_since(time);
   }
   [[nodiscard]] Store& store() { return process_->store(); }
-  void note_backlog() { process_->note_backlog(); }
   std::uint64_t take_longest_turn() { return process_->take_longest_turn(); }
   void change_accounts(AccountRecord record, std::function<void(Admission)> done) {
     process_->change_accounts(std::move(record), std::move(done));

@@ -65,8 +65,6 @@ class ServerProcess : private serving::Host,
   std::uint64_t take_longest_turn() { return std::exchange(longest_turn_, 0); }
 
   void change_accounts(AccountRecord record, std::function<void(Admission)> done);
-  // The simulated server has no backlog of its own.
-  void note_backlog() { service_->note_backlog(); }
   // Takes a connection's first packet.
   void accept(Connection& connection);
   // Calls `visit` on each open connection.

@@ -460,6 +460,4 @@ Notifier& Core::notifier() const { return state_->publisher.notifier(); }
 
 Traffic& Core::traffic() const { return state_->traffic; }
 
-void Core::note_backlog(Time now) { state_->transactions.note_backlog(now); }
-
 }  // namespace strake::core

@@ -66,8 +66,6 @@ class Core {
   [[nodiscard]] Notifier& notifier() const;
   // Any thread may count here at any time.
   [[nodiscard]] Traffic& traffic() const;
-  // The host has had to put work off. Any thread may call this at any time.
-  void note_backlog(Time now);
   // No page from here on has been handed out. Any thread may read it at any time.
   [[nodiscard]] const std::atomic<PageId>& page_limit() const;
 

@@ -42,8 +42,6 @@ class Service::State {
     core_.notifier().post_through(durable.commit(), dependencies_.host.now());
   }
 
-  void note_backlog() { core_.note_backlog(dependencies_.host.now()); }
-
   // N7: anchors, then the core, then evictions. Says whether it needs the core. Throws Violation.
   bool take(Session& session, protocol::ClientMessage& message) {
     coherence::Holder& holder = session.holder();
@@ -142,8 +140,6 @@ void Service::on_heartbeat(Session& session, Time heard) {
 std::size_t Service::waiting_bytes(Session& session) {
   return session.holder().mailbox.waiting_bytes();
 }
-
-void Service::note_backlog() { state_->note_backlog(); }
 
 void Service::on_forced(Forced forced) {
   state_->post_notices(forced.state);

@@ -108,8 +108,6 @@ class Service {
   // P4: the client was alive, and heard from the server, at `heard`. From the first call on,
   // nothing else renews its lease. It may come at any time, and never waits for the core.
   void on_heartbeat(Session& session, Time heard);
-  // The host has more messages than it can serve, and is putting one off. Never waits for the core.
-  void note_backlog();
   // The memory of the session's requests whose replies are yet to be begun.
   [[nodiscard]] std::size_t waiting_bytes(Session& session);
   // Sends what the session has waiting.

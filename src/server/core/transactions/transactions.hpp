@@ -1,6 +1,5 @@
 #pragma once
 #include <array>
-#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
@@ -73,8 +72,6 @@ class Transactions {
   void wake_at(std::uint64_t id, Time when);
   // The session's latest message has taken effect.
   void on_answer(Session& session, Time now);
-  // The host has had to put work off. Any thread may call this at any time.
-  void note_backlog(Time now);
   // A transaction that may be able to go on.
   [[nodiscard]] Transaction* next_runnable();
   void on_timer(Time now);
@@ -184,7 +181,6 @@ class Transactions {
   std::deque<std::uint64_t> runnable_;
   std::map<std::uint64_t, Time> reviews_;  // When a waiter can next overrule someone, or go on.
   Time next_review_ = never;
-  std::atomic<Time> last_backlog_{Time::min()};
   std::array<Lesson, 251> lessons_{};  // Granules share these, and the latest wins.
   std::size_t redo_bytes_ = 0;
   std::size_t invited_bytes_ = 0;

@@ -78,11 +78,6 @@ Time Transactions::outwait_rerun(Transaction& holder, Time since, Granule queue,
   return now;
 }
 
-// Every worker calls it for message after message, so it seldom writes.
-void Transactions::note_backlog(Time now) {
-  if (last_backlog_.load() < now - settings_.first_patience) last_backlog_.store(now);
-}
-
 std::optional<Time> Transactions::outwait_holder(const Transaction& waiter, const Blocker& blocker,
                                                  Time now) {
   Transaction& holder = owner(blocker);
@@ -94,12 +89,6 @@ std::optional<Time> Transactions::outwait_holder(const Transaction& waiter, cons
   // One that is ready to commit does not wait for one that is waiting to begin.
   if (waiter.phase != Phase::running && make_way(waiter, blocker, restarts_for_others, now))
     return now;
-  // In a backlog some holder always outlasts its grace, and no split would ever commit. At other
-  // times the holder is slow by itself, and all who use the leaf would wait for it with the split.
-  if (const Time limit = since + settings_.longest_patience;
-      waiter.yields && now < limit && last_backlog_.load() > now - settings_.longest_patience) {
-    return limit;
-  }
   if (const Time safe = safe_until(holder, since, waiter, now); now < safe) return safe;
   if (make_way(waiter, blocker, restarts_for_itself, now)) return now;
   return std::nullopt;

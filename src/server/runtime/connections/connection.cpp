@@ -194,7 +194,6 @@ void Connection::serve_messages(bool behind, bool crowded) {
     const bool fresh = fresh_work_.includes(*next_) && crowded;
     const bool long_one = fresh || gives_way(*next_);
     if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
-      if (fresh) host_.service_.note_backlog();
       return postpone_reading(fresh ? Work::fresh : Work::begun);
     }
     host_.use_service([this] { host_.service_.on_message(*session_, std::move(*next_)); });
