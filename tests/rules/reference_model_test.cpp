@@ -315,6 +315,7 @@ TEST_F(ErasedObjects, DoNotMakeAnUpdatesOwnPassForKeys) {
   const std::vector<ObjectId> ids = pages.extract(pages.begin()).mapped();
   a.db.update([&](Transaction& txn) { txn.erase(ids[5]); });
   std::vector<ObjectId> others;
+  others.reserve(pages.size());
   for (const auto& [page, objects_there] : pages) others.push_back(objects_there.back());
 
   Actor small(world, "small", 16 << 10);

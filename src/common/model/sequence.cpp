@@ -1,6 +1,7 @@
 #include "model/sequence.hpp"
 
 #include <bit>
+#include <initializer_list>
 
 #include "base/check.hpp"
 

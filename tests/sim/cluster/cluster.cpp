@@ -22,10 +22,10 @@ std::vector<std::byte> all_pages(Store& store) {
 
 }  // namespace
 
-Cluster::Cluster(World& world, const cluster::Settings& member_settings, std::int64_t drift_ppm)
+Cluster::Cluster(World& world, cluster::Settings member_settings, std::int64_t drift_ppm)
     : scheduler(world.scheduler()),
       options(world.server().options),
-      settings(member_settings),
+      settings(std::move(member_settings)),
       wires(scheduler,
             [this](const cluster::Name& from, const cluster::Name& to, cluster::Message message) {
               if (!node(to).running()) return;

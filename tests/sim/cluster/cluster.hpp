@@ -11,7 +11,7 @@ namespace strake::sim {
 class Cluster {
  public:
   // Two members' clocks differ in rate by up to `drift_ppm` millionths.
-  Cluster(World& world, const cluster::Settings& member_settings, std::int64_t drift_ppm = 0);
+  Cluster(World& world, cluster::Settings member_settings, std::int64_t drift_ppm = 0);
   Cluster(const Cluster&) = delete;
   Cluster& operator=(const Cluster&) = delete;
   ~Cluster();
