@@ -30,7 +30,7 @@ So updates that were slow by themselves delayed others who shared no key with th
 |---|---|
 | Bound the whole wait at 0.9 s | Not built. The split would fail, be retried, and bar readers each time |
 | Give way once the holder answers | Not built. In a backlog, work that has begun is answered promptly too |
-| **Outwait only if a worker has put fresh work off in the last 0.9 s** | Chosen |
+| **Outwait only if a worker has put fresh work off in the last 0.9 s** | Chosen. [Entry 119](119-begun-work-first.md) then removed the wait altogether |
 
 This test did not confirm that the gain in a backlog stays. `yardstick --pause 3 keys` on a million objects could not tell the three apart: never outwaiting, always, and only in a backlog.
 All recovered in 5 or 6 s at a load of 0.35 on two cores, and none did at 0.8 on six cores that others were using. The simulated server has no backlog, so only scripted tests now reach the long wait.

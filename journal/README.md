@@ -142,6 +142,7 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 100 [The first cases, run again](100-the-first-cases-rerun.md)
 - 101 [Independent tests of the third set of fixes](101-testing-the-third-fixes.md)
 - 102 [The checks before 0.4.0](102-release-0.4.0.md)
+- 103 [One rule for which copy is current](103-one-rule-for-copies.md)
 - 104 [The machine remembers what it served](104-the-machine-remembers.md)
 - 105 [A trial is another database](105-a-trial-is-another-database.md)
 - 106 [The archive belongs to the database](106-the-archive-belongs-to-the-database.md)
@@ -153,6 +154,7 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 116 [The gate on two sets of CPUs](116-two-sets-of-cpus.md)
 - 117 [A client for Windows](117-a-client-for-windows.md)
 - 118 [The .NET package](118-the-dotnet-package.md)
+- 119 [Begun work first](119-begun-work-first.md)
 - 120 [An independent test of ordinary transactions in 0.5.0](120-testing-ordinary-transactions.md)
 - 121 [An independent test of a cluster's operations](121-testing-a-clusters-operations.md)
 - 122 [An independent test of anchors and lineages](122-testing-anchors-and-lineages.md)

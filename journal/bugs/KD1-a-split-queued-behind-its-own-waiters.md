@@ -27,3 +27,5 @@ With `--far-ms 30` the fix as kept got 47, 56 and 63, in turns with 49, 48 and 4
 
 **Open.** Distant clients still lower what gets done, perhaps by keeping the turn for many round trips. It has no expected failure: with 40 inserters on three cores,
 20 more near ones lowered the rate almost as much as 20 distant ones.
+
+**Later.** [Entry 119](../119-begun-work-first.md) ends the collapse in overload and after a pause.
