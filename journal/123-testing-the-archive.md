@@ -7,9 +7,9 @@ machine's anchors and once with none, and compared the result with what clients 
 
 | Stories | About |
 |---|---|
-| 43 | Single servers: `archive set`, `stop` and `skip`; archives that were moved, copied, unmounted, read-only, full or hung; three restores; trials; two databases in one archive |
+| 44 | Single servers: `archive set`, `stop` and `skip`; archives that were moved, copied, unmounted, read-only, full or hung; three restores; trials; two databases in one archive |
 | 18 | Clusters: the same commands with a member down or the primary killed, also under load; cold starts; `force`, `dissolve`, and a restore that became a cluster |
-| 21 | Upgrades from 0.4.0, 0.3.0 and 0.2.0, with up to two earlier restores or a late mount. Six were of clusters |
+| 22 | Upgrades from 0.4.0, 0.3.0 and 0.2.0, with up to two earlier restores or a late mount. Six were of clusters |
 | 8 | Random runs of `set`, `stop` and moves, with the command, the server or both killed half way |
 
 No rightful folder was refused, and no replaced one served while it could read its archive. Each restore from the archive that was in use, with
@@ -26,6 +26,7 @@ a backup that it carried, was whole. The faults were in archives that the databa
 | `restore --until` from an archive that was left brought a revoked account back with no warning | 1 of 1 | It warns |
 | A restore to a commit from while the archive was stopped did not take the archive back at its start | 1 of 1 | It takes the archive's last setting |
 | `archive set` and `stop` said nothing when the earlier archive could not be told | 3 of 3 | They say so |
+| `archive stop`, as the first use of this release on an earlier folder, left a record that a restore did not heed | 1 of 1 | The record names its history. It was checked by hand against 0.4.0, and has no test |
 
 The first fix for a move marked only at a server's start. The random runs showed that a command could use the new archive first, and so
 erase the only record of the old path. Commands now mark too. After that, 101 random steps and 290 restores had none that was short with 0.

@@ -11,7 +11,7 @@ from harness import (
     within,
     without_anchors,
 )
-from operating import archived, put, restore, serve_instead
+from operating import archived, put, restore, serve_instead, set_archive
 
 INCOMPLETE = 23
 
@@ -22,12 +22,10 @@ def expect_to_be_called_short(server):
     assert within(HANG_TIME, lambda: restore(f"try-{next(attempts)}").returncode == INCOMPLETE)
 
 
-def replaced(*flags):
-    """Its new history has no commits yet."""
+def restored_as_new():
     server = archived()
     server.stop()
     succeed(restore("new"))
-    serve_instead(server, "new", *flags)
     return server
 
 
@@ -86,7 +84,9 @@ def test_while_it_was_not_mounted():
 
 def test_in_a_later_history():
     without_anchors()
-    server = replaced("--archive", Path("archive").resolve())
+    server = restored_as_new()
+    serve_instead(server, "new", *set_archive("new", "archive"))
+    assert within(HANG_TIME, lambda: (now := server.status())["archive"]["commit"] == now["commit"])
     server.stop()
     succeed(cli("archive", "set", server.folder, "second"))
     done = restore("restored")
@@ -94,7 +94,8 @@ def test_in_a_later_history():
 
 
 def test_for_a_later_history_that_never_had_it():
-    server = replaced()
+    server = restored_as_new()
+    serve_instead(server, "new")
     before = server.status()["commit"]
     put(server, "confirmed")
     assert within(HANG_TIME, lambda: anchored_commit(server.address) > before)

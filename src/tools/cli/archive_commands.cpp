@@ -95,7 +95,10 @@ void set_archive(const std::string& folder, const std::string& archive) {
 
 void stop_archive(const std::string& folder) {
   const Folder database(folder);
-  change_archive(database, {.path = read_link(database.directory()).archive, .stopped = true},
+  change_archive(database,
+                 {.path = read_link(database.directory()).archive,
+                  .history = history_in(database),
+                  .stopped = true},
                  "Archiving is stopped. Remove any `archive` setting.");
 }
 
