@@ -33,7 +33,7 @@ So updates that were slow by themselves delayed others who shared no key with th
 | **Outwait only if a worker has put fresh work off in the last 0.9 s** | Chosen. [Entry 119](119-begun-work-first.md) then removed the wait altogether |
 
 This test did not confirm that the gain in a backlog stays. `yardstick --pause 3 keys` on a million objects could not tell the three apart: never outwaiting, always, and only in a backlog.
-All recovered in 5 or 6 s at a load of 0.35 on two cores, and none did at 0.8 on six cores that others were using. The simulated server has no backlog, so only scripted tests now reach the long wait.
+All recovered in 5 or 6 s at a load of 0.35 on two cores, and none did at 0.8 on six cores that others were using.
 
 ### A killed `etcd --version` ended a member
 
@@ -71,6 +71,7 @@ The faults overlapped: kills, pauses, cuts, power cuts, slow, full and failing d
 | 3 | With them, and half the clients shaken | 163 | 29,717 | 701,397 | None |
 | 4 | With them, and mostly kills and lost disks | 112 | 18,097 | 696,256 | None |
 | 5 | At ec405d3d | 106 | 41,102 | 926,846 | None |
+| 6 | At 475ff644 | 97 | 59,577 | 1,299,936 | None |
 
 ## Not tried
 
