@@ -20,6 +20,7 @@ from harness import (
     without_anchors,
     write,
 )
+from operating import await_logged_archive
 
 
 def restored(name):
@@ -200,6 +201,7 @@ def test_nh1_a_joiner_knows_that_its_history_is_the_later():
     server.folder, server.flags = Path("earlier"), ("--archive", Path("archive").resolve())
     server.start()
     assert within(HANG_TIME, lambda: any(Path("archive").glob("tenure-*")))
+    await_logged_archive()
     succeed(server.cli("backup", "second"))
     server.stop()
     succeed(cli("restore", "second", cluster.machines[0].folder))

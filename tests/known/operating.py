@@ -10,10 +10,21 @@ from harness import HANG_TIME, MIB, Server, cli, make_objects, require, succeed,
 def archived(**options):
     """A healthy server with the folders `archive` and `backup`, in which "part" is "old"."""
     server = Server("--archive", Path("archive").resolve(), **options)
+    await_logged_archive()
     put(server, "old")
     succeed(server.cli("backup", "backup"))
     require(within(HANG_TIME, lambda: server.health() == "ok"), "a sound archive")
     return server
+
+
+def await_logged_archive():
+    """A start logs its new archive once it serves, and an earlier backup lacks that record."""
+    archive = Path("archive").resolve()
+
+    def has_the_record():
+        return any(bytes(archive) in file.read_bytes() for file in archive.glob("*/*.log"))
+
+    require(within(HANG_TIME, has_the_record), "the archive's path in the log")
 
 
 def put(server, value):
