@@ -23,6 +23,8 @@ Each run had a network namespace and an empty folder of anchors. Up to eight ran
 | Parts 1 to 4, on folders, archives, restores and accounts | 25 | | 22. Three cannot run |
 | An upgrade from 0.4.0 one member at a time, in both orders | 2 | | 2 |
 
+Parts 10, 11 and 17, the further modes of part 10 and the mornings ran once more on 64ea82bc, after the other tests' fixes, with the same results.
+
 `behind_on_full_disk`, `archive_bad_sector` and `j4_revoked_administrator`, which speaks protocol 2, had stopped running by 0.3.0. Three others of parts 1 to 4 ran out of time
 beside five more scripts, at a load average near 200, and held when each had more CPU. `assumed/late_mount` in three modes and `takeover/archive_faults` held between the two fixes.
 The other 83 scripts of parts 1 to 4, part 8 and the loads were not run.
