@@ -7,7 +7,7 @@ The first question was whether an anchor can get ahead of a rightful folder, and
 
 | Find | Seen | Cause | Outcome |
 |---|---|---|---|
-| A restore with an archive exited with 0, though it lacked commits of a later history that this machine had served without that archive. A revoked account came back too | 6 of 6 | Only the anchors of the archive's holders counted | Fixed in the test of the archive, and all six now exit with 23. One form is left, in the limits: the later history was served at another address, where it looks like a second database |
+| A restore with an archive exited with 0, though it lacked commits of a later history that this machine had served without that archive. A revoked account came back too | 6 of 6 | Only the anchors of the archive's holders counted | Fixed in the test of the archive, and all six now exit with 23. So does a later history at another address, as below |
 | A volume from before `cluster init` served old data, if the member's address was a host's name, as in the manual | 2 of 2 | The member was anchored under its name, and the single server under its IP address | Fixed. A name overlaps every IP address with its port |
 | `cluster start` on an earlier restore replaced a later cluster with no word, where `cluster init` exits with 19 | 2 of 2 | It adopted the folder before it asked the anchor | Fixed. It asks first |
 | After root had served another user's folder, that user's server accepted an old volume | 2 of 2 | Root removed the user's anchor, and wrote its own in its home. The package was not affected | Fixed. Root writes where that user's server has written |
@@ -15,6 +15,11 @@ The first question was whether an anchor can get ahead of a rightful folder, and
 
 For names, the simpler fix was to anchor such a member under every interface. But members that share a home folder would then
 share one anchor, which would be ahead of two of them. So two different names still do not overlap.
+
+The first fix passed over a later history if the machine still had the backup's history at another address, since that could be a second database beside the original.
+But it could as well be the database's new home, and the restore then lacked its commits with exit 0. A rehearsal has `--trial`, whose anchors are another database's.
+So the exception is gone, and a real restore that took saves counts until a holder of the archive replaces it. The cost is exit 23, with the address, for one that was only meant as a rehearsal.
+`Machine.left_archive.for_a_later_history_at_another_address` failed without the change, and its twin checks that a trial still gives 0.
 
 ## What held
 

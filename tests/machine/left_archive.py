@@ -5,7 +5,9 @@ from pathlib import Path
 
 from harness import (
     HANG_TIME,
+    Server,
     anchored_commit,
+    await_anchor,
     cli,
     succeed,
     within,
@@ -102,6 +104,32 @@ def test_for_a_later_history_that_never_had_it():
     server.kill()
     done = restore("restored")
     assert done.returncode == INCOMPLETE and "this machine has served" in done.stderr, done
+
+
+def saved_at_another_address(*flags):
+    """In a restore that is served without the archive. Gives its server, which still runs."""
+    original = archived()
+    later = Server()  # While the original has its port.
+    original.stop()
+    succeed(cli("restore", "backup", "new", "--archive", "archive", *flags))
+    serve_instead(later, "new")
+    later.url = succeed(cli("url", "new"))
+    put(later, "confirmed")
+    await_anchor(later.address, later.status()["commit"])
+    return later
+
+
+def test_for_a_later_history_at_another_address():
+    later = saved_at_another_address()
+    later.kill()
+    done = restore("restored")
+    assert done.returncode == INCOMPLETE and f"at {later.address}" in done.stderr, done
+
+
+def test_not_for_a_trial_at_another_address():
+    saved_at_another_address("--trial").kill()
+    done = restore("restored")
+    assert (done.returncode, done.stderr) == (0, "")
 
 
 def test_of_changes_to_the_accounts_with_until():

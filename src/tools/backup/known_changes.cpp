@@ -11,16 +11,13 @@ std::optional<std::string> shortfall_shown_by(const std::vector<Anchor>& anchors
   CommitNumber commit = 0;
   std::uint64_t revision = 0;
   const Anchor* later = nullptr;
-  const bool remembers_history = std::ranges::any_of(anchors, [&](const Anchor& anchor) {
-    return anchor.evidence.position.history == reached.history;
-  });
   for (const Anchor& anchor : anchors) {
     const Position& seen = anchor.evidence.position;
     const Generation generation = anchor.evidence.lineage.generation;
     const bool holds_archive = std::ranges::count(holders, generation, &Lineage::generation) > 0;
     const bool was_given_up = std::ranges::any_of(
         holders, [&](const Lineage& holder) { return holder.replaces(generation); });
-    const bool may_have_gone_on = !has_archive || (!was_given_up && !remembers_history);
+    const bool may_have_gone_on = !has_archive || !was_given_up;
     if (seen.history == reached.history) {
       commit = std::max(commit, seen.commit);
       revision = std::max(revision, seen.accounts_revision);
