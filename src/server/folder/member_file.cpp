@@ -138,6 +138,10 @@ void MemberFile::remove(const Directory& folder) {
 
 void MemberFile::retire(const Directory& folder) { replace_file(folder, retired_file, ""); }
 
+void MemberFile::reinstate(const Directory& folder) {
+  if (folder.remove(retired_file)) folder.force();
+}
+
 void MemberFile::require_no_loss(const Directory& folder) {
   if (!is_in(folder)) return;
   const std::string doubt = read(folder).membership.doubt;

@@ -50,6 +50,8 @@ struct MemberFile {
 
   // Keeps a member from ever starting again, since one of them goes on as a single server.
   static void retire(const Directory& folder);
+  // Undoes that, for a folder that begins another cluster.
+  static void reinstate(const Directory& folder);
   // Throws WrongFolder if it was retired.
   static void require_active(const Directory& folder);
   // Throws Corrupt if it is a member's, and is known to lack what it once had.

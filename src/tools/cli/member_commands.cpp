@@ -21,6 +21,7 @@
 #include "runtime/listener/listener.hpp"
 #include "store/replica/replica.hpp"
 #include "store/state/pairing.hpp"
+#include "store/state/root.hpp"
 
 namespace strake::cli {
 namespace {
@@ -64,19 +65,32 @@ StoppedDatabase::State migrate_current(const Folder& database) {
                   *state.unread_archive, database.path().string()));
 }
 
-void make_first_member(const Folder& database, const cluster::Address& self,
-                       const StoppedDatabase::State& state) {
+// It replaces any earlier MemberFile in one step.
+MemberFile make_first_member(const Folder& database, const cluster::Address& self,
+                             std::uint64_t history) {
   const Lineage lineage = renew_lineage(database.directory(), database.origin());
-  const MemberFile file{.cluster_id = net::random_hex(net::secret_bytes),
-                        .generation = lineage.generation,
-                        .self = self,
-                        .membership = {.history = state.history,
-                                       .name = self.name,
-                                       .members = {self},
-                                       .stage = cluster::Stage::alone}};
+  MemberFile file{.cluster_id = net::random_hex(net::secret_bytes),
+                  .generation = lineage.generation,
+                  .self = self,
+                  .membership = {.history = history,
+                                 .name = self.name,
+                                 .members = {self},
+                                 .stage = cluster::Stage::alone}};
   const PosixDisk lock(database.directory());
   file.write(database.directory());
+  MemberFile::reinstate(database.directory());
+  return file;
+}
+
+void allow_first_start(const Folder& database, const MemberFile& file,
+                       const StoppedDatabase::State& state) {
+  const PosixDisk lock(database.directory());
   grant_first_start(database.directory(), file, {state.commit, state.accounts_revision});
+}
+
+std::uint64_t stored_history(const Folder& database) {
+  PosixDisk disk(database.directory(), PosixDisk::Access::peek);
+  return storage::read_root(disk).identity.history;
 }
 
 std::vector<cluster::Address> members_in(const cluster::Status& status) {
@@ -250,8 +264,15 @@ void require_best_copy(const Folder& folder, const std::vector<server::Overview>
         "this folder is damaged, so force another member, or add --anyway if none is left: {}",
         damage.what()));
   }
-  if (const auto objection = objection_to(folder)) {
-    throw Misuse(objection->reason + ", so force another member. To give that up, add --anyway");
+  // The cluster's history. The store has another already, if an earlier `force` was cut short.
+  const std::uint64_t history = MemberFile::read(folder.directory()).membership.history;
+  if (const auto address = last_anchored_address(folder)) {
+    const auto objection =
+        objection_to(copy_state(folder.directory(), history, outline_of_log(disk)),
+                     Anchors(folder.origin(), folder.directory()).at(*address));
+    if (objection) {
+      throw Misuse(objection->reason + ", so force another member. To give that up, add --anyway");
+    }
   }
   const LogRank own = rank_of_log(disk);
   for (const server::Overview& overview : running) {
@@ -263,7 +284,6 @@ void require_best_copy(const Folder& folder, const std::vector<server::Overview>
                       member.address.name));
     }
   }
-  const std::uint64_t history = MemberFile::read(folder.directory()).membership.history;
   const net::Errand<std::optional<std::string>> look(
       "strake-lookout", [folder, history, log = outline_of_log(disk)] {
         return server::lack_shown_by_archive(folder, history, log);
@@ -426,7 +446,7 @@ std::string init_cluster(const fs::path& folder, const net::Address& address) {
   if (const auto objection = objection_to(database, address)) {
     refuse_old_folder(database.directory(), *objection);
   }
-  make_first_member(database, self, state);
+  allow_first_start(database, make_first_member(database, self, state.history), state);
   return fmt::format(
       "This is {0}. Start it with `strake serve {1}`, and then run `strake cluster join` on two "
       "more "
@@ -477,9 +497,10 @@ std::string force_cluster(const fs::path& folder, bool anyway, const std::string
   const std::string kept = anyway ? keep_end_of_damaged_log(database) : "";
   anyway ? give_up_damaged_log(database) : require_best_copy(database, running);
   database.adopt(/*new_history=*/true);
-  MemberFile::remove(database.directory());
+  // The folder is a member's throughout, so the command can be repeated wherever it is cut short.
+  const MemberFile first = make_first_member(database, self, stored_history(database));
   // The archive knows nothing of this history, and may hang.
-  make_first_member(database, self, migrate(database, /*ask_archive=*/false));
+  allow_first_start(database, first, migrate(database, /*ask_archive=*/false));
   return fmt::format(
       "{}{} now has a new history, which needs a new backup. Start it with `strake serve {}`. "
       "Empty the other members' folders, and bring them back with `strake cluster join`. {}",
