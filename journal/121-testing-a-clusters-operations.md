@@ -13,8 +13,8 @@ Paused processes stood in for partitions.
 | RK2 | A client of a forced member that the quorum had stopped barred that cluster's next cold start and its `vouch`, even once it was closed | 2 of 2 | Fixed |
 | RK6 | The old members got their network back before their archive's mount. They stopped the forced member, and the archive then stopped them. Every folder was kept | 1 of 1, and 0 of 4 if the mount came first | Open |
 | RK4 | A client that had saved on a folder from before `cluster init` halted the cluster until `force` | 2 of 2 | In the manual |
-| RK5 | A cluster that began with a restore could not stop a copy from before that restore at a member's address. Its status named the copy | 1 of 1 | In the manual |
-| RK7 | A killed `force` left a single server's folder, so a second `force` was refused. The folder served | 8 of 28 kills | Left |
+| RK5 | A cluster that began with a restore could not stop a copy from before that restore at a member's address. Its status named the copy | 1 of 1 | Open |
+| RK7 | A killed `force` left a single server's folder, so a second `force` was refused. The folder served | 8 of 28 kills | Fixed |
 
 ## The fixes
 
@@ -30,7 +30,25 @@ also cover a client that never met the quorum, but needs another kind of record.
 
 Each has a test in `tests/cluster/replaced_generations.py` that failed without it.
 
-RK4 cannot be told from a cluster that was made of an old copy, where the halt is right. RK5 is the price of a backup having no secret.
+**RK7.** `force` removed the member's file, opened the store, and then wrote the new file. It now replaces the file in one step, before it opens the store.
+A kill at each flush showed a second gap: once the store had its new history, the anchor refused a repeat without `--anyway`. So `force` judges the folder by its cluster's history.
+Both tests in `tests/cluster/killed_force.py` failed without the change. In about 55 more kills, with and without an archive, each repeat succeeded and the folder served its last value.
+
+RK4 cannot be told from a cluster that was made of an old copy, where the halt is right.
+
+## Why RK5 is open
+
+A restored cluster has only what its backup had: the TLS key, and no secret that the earlier copy accepts. Anyone else with that backup can make the same cluster, and send the same words.
+So the earlier copy cannot obey the one without obeying the other, and no change between the two servers alone keeps the rule that a backup stops nobody.
+
+| Option | Why not |
+|---|---|
+| Obey a quorum's word with no secret | A backup and three processes could then stop any server |
+| Put a secret in the backup | The same |
+| Keep the secrets that clients show, and send one on | The primary would hold and pass on users' secrets. It would still stop nothing until an old URL had called |
+| Let a client with an old URL ask every address, and prefer the later generation | This is sound, and would mend the reads of a URL that names a live member. It changes each connect, and was not built |
+
+By the rule, a client with an old URL that has reached the cluster stops the copy when it calls there, and so does that machine's anchor or a shared archive. What is left is a new client with an old URL. The README lists it.
 
 ## What held
 
