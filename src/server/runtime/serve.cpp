@@ -158,6 +158,7 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
     serve_member(options, folder, std::move(turn), file_limit);
     return Ending::stopped;
   }
+  std::unique_ptr<PrivateFile> announcement;  // Its end tells commands that the disk is free.
   PosixDisk real_disk(folder.directory());
   WatchedDisk disk(real_disk);
   folder.directory().force_path();  // It may just have been renamed.
@@ -166,7 +167,7 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
   asio::io_context context{1};
   auto acceptor = listen_on(context, options.listen.value_or(net::Address()), "--listen");
   const auto endpoint = acceptor.local_endpoint();
-  const auto announcement = folder.announce(public_address(endpoint));
+  announcement = folder.announce(public_address(endpoint));
   turn = Descriptor();
 
   AnchorKeeper anchor(folder, anchored_address(endpoint));

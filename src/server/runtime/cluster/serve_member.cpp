@@ -36,6 +36,7 @@ void serve_member(const ServeOptions& options, const Folder& folder, Descriptor 
                   std::size_t file_limit) {
   MemberFile::require_active(folder.directory());
   const MemberFile file = MemberFile::read(folder.directory());
+  std::unique_ptr<PrivateFile> announcement;  // Its end tells commands that the disk is free.
   PosixDisk real_disk(folder.directory());
   WatchedDisk disk(real_disk);
   folder.directory().force_path();
@@ -45,7 +46,7 @@ void serve_member(const ServeOptions& options, const Folder& folder, Descriptor 
   net::asio::io_context context{1};
   const net::Address address = port_of(file.self, Port::clients);
   auto acceptor = listen_on(context, options.listen.value_or(listening_for(address)), "--listen");
-  const auto announcement = folder.announce(address);
+  announcement = folder.announce(address);
   turn = Descriptor();
 
   const auto stop = [&] {
