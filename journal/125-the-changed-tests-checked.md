@@ -100,3 +100,17 @@ These were read up to 475ff644, and not run.
 
 P1 to P7 and the limits' tables are unchanged. One wait is new: during a backlog, a split waits up to 0.9 s for a holder, and others wait with it. The changelog now says so.
 The assumption about operators claimed more for anchors than the limits do, and now refers to them.
+
+## The new tests, shaken
+
+The 201 new tests with real processes or threads ran 8,512 times with stalls of up to 500 ms, about a hundred at once. Each ran 9 to 131 times, with a median of 36, and only 13 reached the 100 that were wanted.
+Six runs failed. Seeds 41259398 to 41261397 passed on dc62653a in each of the simulator's four modes.
+
+| Test | Failed | Cause | Now |
+|---|---|---|---|
+| `a_dissolved_cluster_*`, two tests | 2 of 61 | A bug. A stopping server ended its announcement before its disk's locks, so `dissolve` found the folder in use after it had stopped the cluster | Fixed. Dissolving alone failed 16 of 409 shaken runs, and now 0 of 428. `stopping_server` fails without the fix, and passed 100 shaken runs for each kind of server |
+| `anchors.an_earlier_restore_with_a_fast_clock_is_refused` | 1 of 24 | A start logs its new archive only once it serves. The backup came first, so its restore lacked a revision of the accounts | The set-up waits for that record, and its 91 tests passed 555 runs. Such a restore still exits with 23 and speaks of revoked accounts, though none changed |
+| `left_archive.in_a_later_history` | 1 of 37 | It stopped the server before the new history had reached the archive | It waits for that |
+
+**Expected of shaking.** `set_aside_pages.while_that_standby_is_paused` failed 2 of 21 times, when `dissolve` said that the primary did not serve. With one standby left, a stall can outlast the lease of 400 ms.
+The log does not show a lapse, so this is inferred: in that state 10 of 325 looks at a shaken cluster found nobody serving, and none of 14,022 without shaking. Unshaken, the test passed 30 of 30 runs.
