@@ -161,3 +161,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 123 [An independent test of the archive's identity](123-testing-the-archive.md)
 - 124 [The scripts of earlier faults, run on 0.5.0](124-running-the-earlier-scripts.md)
 - 125 [The tests that 0.5.0 changed, checked](125-the-changed-tests-checked.md)
+- 126 [The peak before the speed work](126-the-peak-before-the-speed-work.md)
