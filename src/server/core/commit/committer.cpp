@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
-#include <fmt/format.h>
-
 #include "base/check.hpp"
 #include "base/codec.hpp"
 #include "base/probe.hpp"
 #include "core/commit/add_check.hpp"
+#include "core/commit/refusal.hpp"
 #include "model/revision.hpp"
 #include "model/sequence.hpp"
 #include "store/commit/handover.hpp"
@@ -40,33 +39,6 @@ Failure failure_for(Admission admission) {
             "`strake status`"};
   }
   return overloaded();
-}
-
-// What is set aside stays in memory and in every checkpoint, and giving it up is final.
-std::optional<Failure> refusal_of_orders(const PageRedo& redo, Role role, const SpaceMap& space) {
-  if (redo.page == revision_orders)
-    return Failure{Cause::denied, "only the server writes revisions"};
-  if (redo.page != set_aside_orders && redo.page != give_up_orders) return std::nullopt;
-  if (role != Role::administrator) return only_administrators();
-  if (redo.page == give_up_orders) return std::nullopt;
-  for (const auto [first, last] : redo.objects.ranges()) {
-    for (std::uint64_t page = first; page <= last; ++page) {
-      if (redo.clears || !space.issued(object_id(static_cast<PageId>(page), 0))) {
-        return Failure{Cause::misuse, "only pages that were handed out can be set aside"};
-      }
-    }
-  }
-  return std::nullopt;
-}
-
-std::optional<Failure> claim_against(const Redo& part, SessionId writer, const ClaimTable& claims) {
-  if (!claims.may_obstruct()) return std::nullopt;
-  const ObjectSet all = ObjectSet::all();
-  for (const PageRedo& redo : part.pages()) {
-    if (auto claimed = claims.obstacle(writer, redo.page, redo.clears ? all : redo.objects))
-      return claimed;
-  }
-  return std::nullopt;
 }
 
 // For a transaction whose newest part, of `bytes`, has yet to be added.
@@ -110,33 +82,10 @@ Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
       last_commit_(publisher.witness().commit),
       aside_(transactions, admission_retry) {}
 
-// S2: all that could keep redo from applying is checked before the log.
 std::optional<Failure> Committer::refusal(const Transaction& transaction, const Redo& part,
                                           Time now) const {
-  if (part.size() > 0 && sessions_.find(transaction.session)->peer.role == Role::read_only) {
-    return read_only_account();
-  }
-  if (transaction.redo_bytes + part.size() > limits::transaction_redo + limits::upload_tails) {
-    return Failure{Cause::limit_exceeded, fmt::format("a transaction may write {} MiB; split it up",
-                                                      limits::transaction_redo / limits::mib)};
-  }
-  for (const PageRedo& redo : part.pages()) {
-    if (auto refused = refusal_of_stray_adds(redo, space_)) return refused;
-  }
-  const bool follows = transaction.parts.empty() || part.size() == 0 ||
-                       transaction.parts.back().pages().back().page < part.pages().front().page;
-  const bool issued =
-      std::ranges::all_of(part.pages(), [&](const PageRedo& page) { return space_.issued(page); });
-  if (!follows || !issued) {
-    return Failure{Cause::misuse,
-                   "the redo is out of order, or names ids that were never handed out"};
-  }
-  const Role role = sessions_.find(transaction.session)->peer.role;
-  for (const PageRedo& redo : part.pages()) {
-    if (auto refused = refusal_of_orders(redo, role, space_)) return refused;
-  }
-  // Before its locks can overrule the holder.
-  if (auto claimed = claim_against(part, transaction.session, claims_)) return claimed;
+  const Session& writer = *sessions_.find(transaction.session);
+  if (auto refused = refusal_of_part(writer, transaction, part, space_, claims_)) return refused;
   const Queue& queue = store_.is_large(leading_bytes(transaction, part.size())) ? large_ : small_;
   if (!queue.empty() && now - queue.front().since > settings_.longest_throttle) {
     probe<"commit refused under load">();

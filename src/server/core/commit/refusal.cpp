@@ -1,0 +1,68 @@
+#include "core/commit/refusal.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "core/commit/add_check.hpp"
+#include "model/revision.hpp"
+
+namespace strake::core {
+namespace {
+
+// What is set aside stays in memory and in every checkpoint, and giving it up is final.
+std::optional<Failure> refusal_of_orders(const PageRedo& redo, Role role, const SpaceMap& space) {
+  if (redo.page == revision_orders)
+    return Failure{Cause::denied, "only the server writes revisions"};
+  if (redo.page != set_aside_orders && redo.page != give_up_orders) return std::nullopt;
+  if (role != Role::administrator) return only_administrators();
+  if (redo.page == give_up_orders) return std::nullopt;
+  for (const auto [first, last] : redo.objects.ranges()) {
+    for (std::uint64_t page = first; page <= last; ++page) {
+      if (redo.clears || !space.issued(object_id(static_cast<PageId>(page), 0))) {
+        return Failure{Cause::misuse, "only pages that were handed out can be set aside"};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Failure> refusal_of_part(const Session& writer, const Transaction& transaction,
+                                       const Redo& part, const SpaceMap& space,
+                                       const ClaimTable& claims) {
+  if (part.size() > 0 && writer.peer.role == Role::read_only) return read_only_account();
+  if (transaction.redo_bytes + part.size() > limits::transaction_redo + limits::upload_tails) {
+    return Failure{Cause::limit_exceeded, fmt::format("a transaction may write {} MiB; split it up",
+                                                      limits::transaction_redo / limits::mib)};
+  }
+  for (const PageRedo& redo : part.pages()) {
+    if (auto refused = refusal_of_stray_adds(redo, space)) return refused;
+  }
+  const bool follows = transaction.parts.empty() || part.size() == 0 ||
+                       transaction.parts.back().pages().back().page < part.pages().front().page;
+  const bool issued =
+      std::ranges::all_of(part.pages(), [&](const PageRedo& page) { return space.issued(page); });
+  if (!follows || !issued) {
+    return Failure{Cause::misuse,
+                   "the redo is out of order, or names ids that were never handed out"};
+  }
+  for (const PageRedo& redo : part.pages()) {
+    if (auto refused = refusal_of_orders(redo, writer.peer.role, space)) return refused;
+  }
+  // Before its locks can overrule the claim's holder.
+  return claim_against(part, writer.id, claims);
+}
+
+std::optional<Failure> claim_against(const Redo& part, SessionId writer, const ClaimTable& claims) {
+  if (!claims.may_obstruct()) return std::nullopt;
+  const ObjectSet all = ObjectSet::all();
+  for (const PageRedo& redo : part.pages()) {
+    if (auto claimed = claims.obstacle(writer, redo.page, redo.clears ? all : redo.objects))
+      return claimed;
+  }
+  return std::nullopt;
+}
+
+}  // namespace strake::core
