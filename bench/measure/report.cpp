@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "bench/measure/breakdown.hpp"
 #include "bench/measure/costs.hpp"
 
 namespace strake::bench {
@@ -39,6 +40,7 @@ Json summarize_series(const Json& series, double seconds) {
           {"retries", series.at("retries")},
           {"retried_share", ratio(series.at("retried"), offered)},
           {"p50_ms", rounded(percentile_ms(waits, 0.5))},
+          {"p90_ms", rounded(percentile_ms(waits, 0.9))},
           {"p99_ms", rounded(percentile_ms(waits, 0.99))},
           {"p999_ms", rounded(percentile_ms(waits, 0.999))},
           {"max_ms", rounded(percentile_ms(waits, 1))},
@@ -137,6 +139,7 @@ Json summarize(const Json& counts) {
   const double hits = costs.at("pages_cached").at("sum");
   summary["hit_rate"] = ratio(hits, hits + costs.at("pages_asked").at("sum").get<double>());
   summary["per_transaction"] = per_transaction(counts);
+  summary["edit_time"] = summarize_breakdown(counts.at("edit_time"));
   summary["timeline"] = summarize_timeline(counts.at("timeline"));
   return summary;
 }

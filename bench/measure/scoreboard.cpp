@@ -61,6 +61,8 @@ void Scoreboard::record_view(const Result& result) {
 
 void Scoreboard::record_edit(const Result& result) {
   record_in(edit, result);
+  if (result.end == Result::End::done && measures(result.due))
+    tally().edit_time.add(result.began - result.due, result.ended - result.due, result.waits);
   if (workload_.profile == Profile::roam || workload_.profile == Profile::tangle)
     record_in(result.job == Job::route_edit ? route_edit : area_edit, result);
   if (result.job == Job::hot_edit) record_in(hot_edit, result);
@@ -132,7 +134,9 @@ Json Scoreboard::Tally::counts() const {
       "view",    "cached_view", "asking_view", "area_view", "route_view",
       "edit",    "area_edit",   "route_edit",  "hot_edit",  "quiet_write",
       "thinker", "large_save",  "far_view",    "far_edit",  "news"};
-  Json counts{{"acknowledged_edits", acknowledged_edits.get()}, {"costs", costs.counts()}};
+  Json counts{{"acknowledged_edits", acknowledged_edits.get()},
+              {"costs", costs.counts()},
+              {"edit_time", edit_time.counts()}};
   for (std::size_t kind = 0; kind < kinds; ++kind) {
     const Series& one = series[kind];
     counts["series"][names[kind]] = {

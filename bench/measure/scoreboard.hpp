@@ -3,6 +3,7 @@
 
 #include <strake/watch.hpp>
 
+#include "bench/measure/breakdown.hpp"
 #include "bench/measure/costs.hpp"
 #include "bench/work/arrivals.hpp"
 
@@ -23,6 +24,8 @@ struct Result {
   std::uint32_t attempts = 0;
   Traffic traffic;  // Since the client's last result.
   std::optional<Survey> survey;
+  Duration began = due;
+  Waits waits;  // Of an edit's last attempt, if the store tells.
 };
 
 // All that one machine measures in a run. Shared by threads and by processes forked later.
@@ -85,6 +88,7 @@ class Scoreboard {
   struct Tally {
     std::array<Series, kinds> series;
     Costs costs;
+    Breakdown edit_time;
     Counter acknowledged_edits;
 
     [[nodiscard]] Json counts() const;

@@ -60,7 +60,8 @@ class Member {
       Result result{.client = number_, .job = schedule.job(), .due = schedule.at()};
       const Clock::time_point due = origin + result.due;
       if (result.job != Job::thought) std::this_thread::sleep_until(due);
-      if (Clock::now() > origin + workload.end() + grace) break;
+      result.began = Clock::now() - origin;
+      if (result.began > workload.end() + grace) break;
 
       Plan& plan = planner_.plan(result.job, result.due);
       if (result.job == Job::thought) plan.think_until = due;
@@ -71,6 +72,7 @@ class Member {
       }
       result.ended = Clock::now() - origin;
       if (surveyor_) result.survey = surveyor_->end();
+      if (!is_view(result.job)) result.waits = last_waits();
       if (client_) {
         const Counters before = std::exchange(counted_, client_->counters());
         result.traffic = Traffic::between(before, counted_);

@@ -64,6 +64,29 @@ TEST(Report, MergesHistogramsAndNotPercentiles) {
   EXPECT_THROW(add_counts(sum, counts_of(slow, 2)), std::runtime_error);
 }
 
+TEST(Report, TellsWhereTheSlowestEditsSpentTheirTimeApartFromTheRest) {
+  Scoreboard quick(ten_seconds);
+  Scoreboard slow(ten_seconds);
+  const Waits logged{.reading = 1ms, .committing = 2ms, .log = 1500us};
+  for (int i = 0; i < 99; ++i)
+    quick.record({.job = Job::edit, .due = 2s, .ended = 2s + 4ms, .waits = logged});
+  slow.record({.job = Job::edit,
+               .due = 2s,
+               .ended = 2s + 100ms,
+               .began = 2s + 30ms,
+               .waits = {.reruns = 2, .reading = 60ms, .locks = 50ms}});
+  Json sum;
+  add_counts(sum, counts_of(quick));
+  add_counts(sum, counts_of(slow));
+
+  const Json time = summarize(sum)["edit_time"];
+  EXPECT_EQ(time["fastest_90"], Json::parse(R"({"reruns": 0, "ms": {"late": 0, "client": 1,
+      "exchanges": 1.5, "locks": 0, "callbacks": 0, "room": 0, "log": 1.5}})"));
+  EXPECT_EQ(time["slowest_1"], Json::parse(R"({"reruns": 2, "ms": {"late": 30, "client": 10,
+      "exchanges": 10, "locks": 50, "callbacks": 0, "room": 0, "log": 0}})"));
+  EXPECT_EQ(time["p50"]["ms"]["log"], 1.5);
+}
+
 TEST(Report, AQuickFailureIsStillAMiss) {
   Scoreboard score(ten_seconds);
   record_edits(score, 98, 1ms);
