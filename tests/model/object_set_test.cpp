@@ -55,6 +55,21 @@ TEST(ObjectSet, UnionAndOverlapMatchAPlainSet) {
   }
 }
 
+TEST(ObjectSet, CopiesAndMovesKeepSetsOfAnySize) {
+  Dice dice(3);
+  ObjectSet copy;
+  ObjectSet moved;
+  for (int round = 0; round < 2000; ++round) {
+    ObjectSet set = random_set(dice);
+    const PlainSet model = plain_set(set);
+    copy = set;
+    moved = std::exchange(set, {});
+    ASSERT_EQ(plain_set(ObjectSet(copy)), model);
+    ASSERT_EQ(plain_set(moved), model);
+    ASSERT_TRUE(set.empty());
+  }
+}
+
 TEST(ObjectSet, HalvesMakeEverything) {
   ObjectSet set;
   set.add({100, std::numeric_limits<Serial>::max()});

@@ -5,34 +5,13 @@
 #include "base/codec.hpp"
 
 namespace strake {
-namespace {
 
-using Range = ObjectSet::Range;
-
-// Whether at least one serial lies between the two.
-bool well_before(Range low, Range high) { return std::uint64_t{low.last} + 1 < high.first; }
-
-}  // namespace
-
-ObjectSet ObjectSet::all() {
-  ObjectSet set;
-  set.ranges_.push_back(everything);
-  return set;
-}
-
-void ObjectSet::add(Range range) {
-  if (ranges_.empty() || well_before(ranges_.back(), range)) return ranges_.push_back(range);
-  if (Range& back = ranges_.back(); back.first <= range.first) {
-    back.last = std::max(back.last, range.last);
-    return;
-  }
+void ObjectSet::insert(Range range) {
   const auto [first, last] = std::ranges::equal_range(ranges_, range, well_before);
-  if (first == last) {
-    ranges_.insert(first, range);
-  } else {
-    *first = {std::min(first->first, range.first), std::max((last - 1)->last, range.last)};
-    ranges_.erase(first + 1, last);
+  if (first != last) {
+    range = {std::min(first->first, range.first), std::max((last - 1)->last, range.last)};
   }
+  ranges_.replace(first, last, {&range, 1});
 }
 
 void ObjectSet::add(const ObjectSet& other) {
@@ -42,7 +21,8 @@ void ObjectSet::add(const ObjectSet& other) {
     return;
   }
   if (other.ranges_.size() == 1) return add(other.ranges_.front());
-  boost::container::small_vector<Range, 64> both(ranges_.size() + other.ranges_.size());
+  FlatVector<Range, 32> both;
+  both.resize(ranges_.size() + other.ranges_.size());
   std::ranges::merge(ranges_, other.ranges_, both.begin(), {}, &Range::first, &Range::first);
   clear();
   for (const Range range : both) add(range);
@@ -55,7 +35,7 @@ void ObjectSet::remove(Range range) {
   Ranges rest;
   if (first->first < range.first) rest.push_back({first->first, range.first - 1});
   if ((last - 1)->last > range.last) rest.push_back({range.last + 1, (last - 1)->last});
-  ranges_.insert(ranges_.erase(first, last), rest.begin(), rest.end());
+  ranges_.replace(first, last, rest);
 }
 
 bool ObjectSet::contains(const ObjectSet& other) const {
@@ -91,6 +71,18 @@ ObjectSet ObjectSet::without(const ObjectSet& other) const {
     if (from <= last) rest.ranges_.push_back({static_cast<Serial>(from), last});
   }
   return rest;
+}
+
+ObjectSet ObjectSet::within(const ObjectSet& other) const {
+  ObjectSet common;
+  const Range* mine = ranges_.begin();
+  const Range* theirs = other.ranges_.begin();
+  while (mine != ranges_.end() && theirs != other.ranges_.end()) {
+    const Range both{std::max(mine->first, theirs->first), std::min(mine->last, theirs->last)};
+    if (both.first <= both.last) common.ranges_.push_back(both);
+    ++(mine->last < theirs->last ? mine : theirs);
+  }
+  return common;
 }
 
 ObjectSet ObjectSet::parse(Ranges ranges) {

@@ -3,8 +3,7 @@
 #include <limits>
 #include <optional>
 
-#include <boost/container/small_vector.hpp>
-
+#include "base/flat_vector.hpp"
 #include "model/address.hpp"
 
 namespace strake {
@@ -17,13 +16,21 @@ class ObjectSet {
     Serial last = 0;
     bool operator==(const Range&) const = default;
   };
-  using Ranges = boost::container::small_vector<Range, 4>;
+  using Ranges = FlatVector<Range, 4>;
 
   ObjectSet() = default;
-  explicit ObjectSet(Serial serial) : ranges_{{serial, serial}} {}
-  [[nodiscard]] static ObjectSet all();
+  explicit ObjectSet(Serial serial) { ranges_.push_back({serial, serial}); }
+  [[nodiscard]] static ObjectSet all() {
+    ObjectSet set;
+    set.ranges_.push_back(everything);
+    return set;
+  }
 
-  void add(Range range);
+  void add(Range range) {
+    if (ranges_.empty() || well_before(ranges_.back(), range)) return ranges_.push_back(range);
+    if (ranges_.back().first > range.first) return insert(range);
+    ranges_.back().last = std::max(ranges_.back().last, range.last);
+  }
   void add(Serial serial) { add(Range{serial, serial}); }
   void add(const ObjectSet& other);
   void remove(Range range);
@@ -42,7 +49,7 @@ class ObjectSet {
   // The lowest serial that is in both sets.
   [[nodiscard]] std::optional<Serial> overlap(const ObjectSet& other) const;
   [[nodiscard]] ObjectSet without(const ObjectSet& other) const;
-  [[nodiscard]] ObjectSet within(const ObjectSet& other) const { return without(without(other)); }
+  [[nodiscard]] ObjectSet within(const ObjectSet& other) const;
   [[nodiscard]] const Ranges& ranges() const { return ranges_; }
   bool operator==(const ObjectSet&) const = default;
 
@@ -51,8 +58,21 @@ class ObjectSet {
 
  private:
   static constexpr Range everything{0, std::numeric_limits<Serial>::max()};
+
+  // Whether at least one serial lies between the two.
+  static bool well_before(Range low, Range high) {
+    return std::uint64_t{low.last} + 1 < high.first;
+  }
+  void insert(Range range);
+
   Ranges ranges_;
 };
+
+[[nodiscard]] inline std::uint64_t count_of(const ObjectSet& objects) {
+  std::uint64_t count = 0;
+  for (const auto [first, last] : objects.ranges()) count += std::uint64_t{last} - first + 1;
+  return count;
+}
 
 // Calls `each(ObjectId)` for every serial in the set.
 template <class Each>

@@ -5,12 +5,6 @@
 
 namespace strake::client {
 
-[[nodiscard]] inline std::uint64_t count_of(const ObjectSet& objects) {
-  std::uint64_t count = 0;
-  for (const auto [first, last] : objects.ranges()) count += std::uint64_t{last} - first + 1;
-  return count;
-}
-
 // The serials of a page that have been read, and by mistake a few others.
 class UsedSerials {
  public:
