@@ -29,11 +29,11 @@ class PythonLink final : public api::WrappedLink {
     return Call::current().is_giving_up() || born_ != forks();
   }
 
-  void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
-    if (Unattended::here()) return WrappedLink::wait(lock, deadline);
+  void wait(std::unique_lock<std::mutex>& lock, Time deadline, Wakeup& wakeup) override {
+    if (Unattended::here()) return WrappedLink::wait(lock, deadline, wakeup);
     Call& call = Call::current();
     call.leave();
-    WrappedLink::wait(lock, std::min(deadline, now() + signal_interval));
+    WrappedLink::wait(lock, std::min(deadline, now() + signal_interval), wakeup);
     lock.unlock();
     call.mind_signals();
     lock.lock();

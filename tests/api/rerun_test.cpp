@@ -35,10 +35,10 @@ class LossyLink final : public client::Link, client::Link::Listener {
   void disconnect(Attempt attempt) override { link_->disconnect(attempt); }
   Time now() override { return link_->now(); }
   std::uint64_t random() override { return link_->random(); }
-  void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
-    link_->wait(lock, deadline);
+  void wait(std::unique_lock<std::mutex>& lock, Time deadline, Wakeup& wakeup) override {
+    link_->wait(lock, deadline, wakeup);
   }
-  void wake() override { link_->wake(); }
+  void wake(Wakeup& wakeup) override { link_->wake(wakeup); }
 
  private:
   static bool is_commit(Bytes frame) {

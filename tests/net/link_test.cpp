@@ -87,7 +87,7 @@ class Recorder final : public client::Link::Listener {
     frames.push_back(Buffer::copy(frame));
     reader = std::this_thread::get_id();
     ++received;
-    link->wake();
+    link->wake(wakeup);
     const std::scoped_lock wait(pause);
   }
   void on_heard(client::Link::Attempt /*attempt*/, Time when) override { heard = when; }
@@ -103,9 +103,10 @@ class Recorder final : public client::Link::Listener {
   void wait_until(Condition holds) const {
     std::mutex mutex;
     std::unique_lock lock(mutex);
-    while (!holds()) link->wait(lock, link->now() + std::chrono::milliseconds(100));
+    while (!holds()) link->wait(lock, link->now() + std::chrono::milliseconds(100), wakeup);
   }
 
+  mutable client::Link::Wakeup wakeup;
   // The atomics publish the fields above them.
   std::thread::id reader;
   std::deque<Buffer> frames;

@@ -48,9 +48,9 @@ void Link::disconnect(Attempt attempt) {
   if (entry && !station_.dead) entry.mapped()->send(to_server, {Packet::Kind::close});
 }
 
-void Link::wait(std::unique_lock<std::mutex>& lock, Time deadline) {
+void Link::wait(std::unique_lock<std::mutex>& lock, Time deadline, Wakeup& wakeup) {
   lock.unlock();
-  woken_.wait(station_.machine.until(deadline) + 1us);
+  signal_of(wakeup).wait(station_.machine.until(deadline) + 1us);
   lock.lock();
 }
 

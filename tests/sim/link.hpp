@@ -29,7 +29,7 @@ struct Workstation {
 class Link final : public client::Link {
  public:
   Link(Scheduler& scheduler, Workstation& station)
-      : scheduler_(scheduler), station_(station), woken_(scheduler) {}
+      : scheduler_(scheduler), station_(station) {}
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
   ~Link() override { stop(); }
@@ -43,8 +43,8 @@ class Link final : public client::Link {
 
   [[nodiscard]] Time now() override { return station_.machine.now(); }
   [[nodiscard]] std::uint64_t random() override { return scheduler_.dice().next(); }
-  void wait(std::unique_lock<std::mutex>& lock, Time deadline) override;
-  void wake() override { woken_.notify(station_.wake_latency); }
+  void wait(std::unique_lock<std::mutex>& lock, Time deadline, Wakeup& wakeup) override;
+  void wake(Wakeup& wakeup) override { signal_of(wakeup).notify(station_.wake_latency); }
   [[nodiscard]] bool interrupted() override { return station_.interrupted; }
   [[nodiscard]] const void* thread() override {
     return std::bit_cast<const void*>(scheduler_.current_task()->number);
@@ -52,10 +52,13 @@ class Link final : public client::Link {
 
  private:
   void tick_later();
+  Signal& signal_of(const Wakeup& wakeup) {
+    return signals_.try_emplace(&wakeup, scheduler_).first->second;
+  }
 
   Scheduler& scheduler_;
   Workstation& station_;
-  Signal woken_;
+  std::map<const Wakeup*, Signal> signals_;
   Time resting_until_ = Time::min();
   // Shared with events that may outlive the link. Null once it has stopped.
   std::shared_ptr<Listener*> listener_ = std::make_shared<Listener*>();

@@ -43,6 +43,7 @@ Client::~Client() {
   if (disowned_) {
     // Its socket is the parent's, and its locks may be held by threads that did not come along.
     std::ignore = link_.release();
+    std::ignore = waiters_.release();
     return;
   }
   {
@@ -150,7 +151,7 @@ void Client::back_off(unsigned retries) {
 
 void Client::back_off(Lock& lock, unsigned retries) {
   const Time until = now() + jitter(link_->random(), 100us, retries, 100ms);
-  while (!over(until)) wait(lock, until);
+  while (!over(until)) wait(lock, until, [] { return false; });
 }
 
 bool Client::timed_out() {

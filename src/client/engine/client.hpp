@@ -13,6 +13,7 @@
 #include "engine/connection/link.hpp"
 #include "engine/connection/pace.hpp"
 #include "engine/connection/search.hpp"
+#include "engine/connection/waiters.hpp"
 #include "engine/feeds.hpp"
 #include "engine/fork_guard.hpp"
 #include "engine/id_pool.hpp"
@@ -89,7 +90,7 @@ class Client final : private Link::Listener {
   // Has each thread that waits look whether it is to give up.
   void wake_waiters() {
     const Lock lock(mutex_);
-    link_->wake();
+    waiters_->wake_all(*link_);
   }
   [[nodiscard]] std::uint64_t random();
   // Waits a random time that grows with `retries`.
@@ -169,8 +170,8 @@ class Client final : private Link::Listener {
     return current_ && !broken_;
   }
   [[nodiscard]] Time deadline() { return later(now(), settings_.timeout); }
-  // Unlocks for a while. It has the lock again, even if it throws.
-  void wait(Lock& lock, Time deadline) STRAKE_REQUIRES(client_mutex);
+  // As in Waiters. The end of a session, or of the search for one, ends every wait.
+  void wait(Lock& lock, Time deadline, const Waiters::Condition& condition) STRAKE_REQUIRES(client_mutex);
   void note_giving_up(Time deadline) STRAKE_REQUIRES(client_mutex) {
     gave_up_ = true;
     timed_out_ |= now() >= deadline;
@@ -235,6 +236,7 @@ class Client final : private Link::Listener {
   bool disowned_ = false;  // Set only where there is one thread.
   std::mutex mutex_;       // Known to annotations as `client_mutex`.
   OpenUploads uploads_{mutex_};
+  std::unique_ptr<Waiters> waiters_ STRAKE_GUARDED_BY(client_mutex) = std::make_unique<Waiters>();
   PageCache cache_ STRAKE_GUARDED_BY(client_mutex);
   Search search_ STRAKE_GUARDED_BY(client_mutex){*link_, settings_.addresses, settings_.cluster};
   Pace pace_ STRAKE_GUARDED_BY(client_mutex);

@@ -48,8 +48,9 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
       drop({Cause::unavailable, fmt::format("{}: {}", fault, error.what())});
     });
   }
+  const Waiters::Wakeups ready = waiters_->take_ready(*link_);
   lock.unlock();
-  link_->wake();
+  for (Link::Wakeup* wakeup : ready) link_->wake(*wakeup);
 }
 
 void Client::take(Link::Attempt attempt, protocol::ServerFrame frame) {
@@ -233,7 +234,7 @@ void Client::drop(const Failure& why) {
   plan_ticks();
   broken_ = false;
   mind_bells();
-  link_->wake();
+  waiters_->wake_all(*link_);
 }
 
 void Client::drop_if_broken() noexcept {

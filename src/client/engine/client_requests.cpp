@@ -12,18 +12,18 @@ namespace strake::client {
 
 using protocol::Cause;
 
-void Client::wait(Lock& lock, Time deadline) {
+void Client::wait(Lock& lock, Time deadline, const Waiters::Condition& condition) {
   try {
-    link_->wait(lock, deadline);
+    waiters_->wait(*link_, lock, deadline, condition);
   } catch (const std::exception&) {
-    if (!lock) lock.lock();
     broken_ = true;  // It may have been reading the socket.
     throw;
   }
 }
 
 Client::Current& Client::await_session(Lock& lock, Time deadline) {
-  for (drop_if_broken(); !connected(); wait(lock, deadline)) {
+  const auto has_one = [this]() STRAKE_REQUIRES(client_mutex) { return connected(); };
+  for (drop_if_broken(); !connected(); wait(lock, deadline, has_one)) {
     raise_if_barred();
     if (over(deadline)) {
       note_giving_up(deadline);
@@ -87,7 +87,12 @@ void Client::ask(protocol::Request request, const std::shared_ptr<Call>& call, F
 
 bool Client::await(Lock& lock, const Call& call, Time& deadline, Time latest) {
   const Time began = now();
-  for (const Time due = deadline;; wait(lock, std::min(deadline, latest))) {
+  const Time due = deadline;
+  // The answer to a later request may take back some of the time that the link had gained it.
+  const auto has_news = [&]() STRAKE_REQUIRES(client_mutex) {
+    return call.done() || broken_ || call.link_progress.put_off(due, began) < deadline;
+  };
+  for (;; wait(lock, std::min(deadline, latest), std::cref(has_news))) {
     drop_if_broken();
     deadline = call.link_progress.put_off(due, began);
     if (call.done() || over(deadline)) break;

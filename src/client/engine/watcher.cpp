@@ -46,7 +46,8 @@ void Watcher::unsubscribe() {
 
 News Watcher::next(Duration wait) {
   Client::Lock lock(client_->mutex_);
-  for (const Time until = client_->now() + wait;; client_->wait(lock, until)) {
+  const Waiters::Condition has_news = [this]() STRAKE_REQUIRES(client_mutex) { return has_work(); };
+  for (const Time until = client_->now() + wait;; client_->wait(lock, until, has_news)) {
     News news = poll();
     mind_bell();
     if (news || client_->over(until)) return news;

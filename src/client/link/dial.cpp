@@ -1,7 +1,5 @@
 #include "link/dial.hpp"
 
-#include <condition_variable>
-
 #include <strake/errors.hpp>
 
 #include "link/dialer.hpp"
@@ -59,11 +57,11 @@ class TlsLink final : public client::Link {
   Time now() override { return LeaseClock::now(); }
   std::uint64_t random() override { return random_number(); }
 
-  void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
+  void wait(std::unique_lock<std::mutex>& lock, Time deadline, Wakeup& wakeup) override {
     const Duration span = std::min(deadline - now(), longest_wait);
-    if (!main_->attend(lock, span)) woken_.wait_for(lock, span);
+    if (!main_->attend(lock, span)) wakeup.wait_for(lock, span);
   }
-  void wake() override { woken_.notify_all(); }
+  void wake(Wakeup& wakeup) override { wakeup.notify_one(); }
 
  private:
   static constexpr Attempt no_attempt = std::numeric_limits<Attempt>::max();
@@ -101,7 +99,6 @@ class TlsLink final : public client::Link {
   Listener* listener_ = nullptr;
   std::shared_ptr<Line> main_;
   std::vector<Route> routes_;  // None is removed, since a thread may be waiting in its line.
-  std::condition_variable woken_;
 };
 
 }  // namespace

@@ -42,9 +42,9 @@ class LocalLink final : public client::Link, private serving::Host {
   void disconnect(Attempt /*attempt*/) override {}
   Time now() override { return LeaseClock::now(); }
   std::uint64_t random() override { return net::random_number(); }
-  void wake() override {}
+  void wake(Wakeup& /*wakeup*/) override {}
 
-  void wait(std::unique_lock<std::mutex>& lock, Time /*deadline*/) override {
+  void wait(std::unique_lock<std::mutex>& lock, Time /*deadline*/, Wakeup& /*wakeup*/) override {
     lock.unlock();
     const std::unique_ptr<std::unique_lock<std::mutex>, Relock> relock(&lock);
     if (!std::exchange(connected_, true)) listener_->on_connected(attempt_);

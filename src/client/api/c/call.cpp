@@ -29,8 +29,8 @@ class CallsLink final : public api::WrappedLink {
   bool interrupted() override {
     return Unattended::here() ? Unattended::abandoned() : Call::current().is_giving_up();
   }
-  void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
-    WrappedLink::wait(lock, std::min(deadline, now() + look_interval));
+  void wait(std::unique_lock<std::mutex>& lock, Time deadline, Wakeup& wakeup) override {
+    WrappedLink::wait(lock, std::min(deadline, now() + look_interval), wakeup);
   }
 };
 

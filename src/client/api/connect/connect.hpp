@@ -20,10 +20,10 @@ class WrappedLink : public client::Link {
   void rest_until(Time time) override { link_->rest_until(time); }
   Time now() override { return link_->now(); }
   std::uint64_t random() override { return link_->random(); }
-  void wait(std::unique_lock<std::mutex>& lock, Time deadline) override {
-    link_->wait(lock, deadline);
+  void wait(std::unique_lock<std::mutex>& lock, Time deadline, Wakeup& wakeup) override {
+    link_->wait(lock, deadline, wakeup);
   }
-  void wake() override { link_->wake(); }
+  void wake(Wakeup& wakeup) override { link_->wake(wakeup); }
 
  private:
   std::unique_ptr<Link> link_;

@@ -1,6 +1,7 @@
 #pragma once
 #include <atomic>
 #include <bit>
+#include <condition_variable>
 #include <mutex>
 #include <string>
 
@@ -16,6 +17,8 @@ class Link {
  public:
   // Numbers the attempts to connect, so that a late event from an old one can be ignored.
   using Attempt = std::uint64_t;
+  // One thread at a time waits on it.
+  using Wakeup = std::condition_variable;
 
   // Called one at a time for each attempt, with none of the Link's locks held, and from inside no
   // call but wait().
@@ -56,10 +59,10 @@ class Link {
 
   [[nodiscard]] virtual Time now() = 0;
   [[nodiscard]] virtual std::uint64_t random() = 0;
-  // Unlocks until wake() or `deadline`, or for less.
-  virtual void wait(std::unique_lock<std::mutex>& lock, Time deadline) = 0;
-  // Ends every wait, after a frame or disconnect(). The client's mutex may or may not be held.
-  virtual void wake() = 0;
+  // Unlocks until wake() is called with `wakeup`, or until `deadline`, or for less.
+  virtual void wait(std::unique_lock<std::mutex>& lock, Time deadline, Wakeup& wakeup) = 0;
+  // Ends one wait, after a frame or disconnect(). The client's mutex may or may not be held.
+  virtual void wake(Wakeup& wakeup) = 0;
   // Whether the calling thread is to give up as though its time had run out, as after Ctrl-C.
   [[nodiscard]] virtual bool interrupted() { return Unattended::abandoned(); }
   // Tells the calling thread from every other, even one that has ended. It points to nothing.
