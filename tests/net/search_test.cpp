@@ -47,7 +47,8 @@ class SearchForAServer : public testing::Test, private Link {
   }
   Time now() override { return time; }
   std::uint64_t random() override { return Duration(60ms).count(); }
-  void wait(std::unique_lock<std::mutex>& /*lock*/, Time /*deadline*/, Wakeup& /*wakeup*/) override {}
+  void wait(std::unique_lock<std::mutex>& /*lock*/, Time /*deadline*/,
+            Wakeup& /*wakeup*/) override {}
   void wake(Wakeup& /*wakeup*/) override {}
 };
 

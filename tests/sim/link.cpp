@@ -49,6 +49,7 @@ void Link::disconnect(Attempt attempt) {
 }
 
 void Link::wait(std::unique_lock<std::mutex>& lock, Time deadline, Wakeup& wakeup) {
+  ++station_.sleeps;
   lock.unlock();
   signal_of(wakeup).wait(station_.machine.until(deadline) + 1us);
   lock.lock();

@@ -22,14 +22,14 @@ struct Workstation {
   // A dead process's threads are left to time out, unheard and unrecorded, so that they unwind.
   bool dead = false;
   bool interrupted = false;  // Its threads are to give up their waits, as after Ctrl-C.
+  std::uint64_t sleeps = 0;  // How often its threads have waited on its links.
   // By direction: the link reports that part of a message has passed, as a slow one would.
   std::array<bool, 2> trickling{};
 };
 
 class Link final : public client::Link {
  public:
-  Link(Scheduler& scheduler, Workstation& station)
-      : scheduler_(scheduler), station_(station) {}
+  Link(Scheduler& scheduler, Workstation& station) : scheduler_(scheduler), station_(station) {}
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
   ~Link() override { stop(); }

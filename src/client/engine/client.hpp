@@ -171,7 +171,8 @@ class Client final : private Link::Listener {
   }
   [[nodiscard]] Time deadline() { return later(now(), settings_.timeout); }
   // As in Waiters. The end of a session, or of the search for one, ends every wait.
-  void wait(Lock& lock, Time deadline, const Waiters::Condition& condition) STRAKE_REQUIRES(client_mutex);
+  void wait(Lock& lock, Time deadline, const Waiters::Condition& condition)
+      STRAKE_REQUIRES(client_mutex);
   void note_giving_up(Time deadline) STRAKE_REQUIRES(client_mutex) {
     gave_up_ = true;
     timed_out_ |= now() >= deadline;

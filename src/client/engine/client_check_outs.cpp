@@ -8,14 +8,15 @@ namespace strake::client {
 std::vector<CheckOutNumber> Client::ended_before(Lock& lock, const TakenCheckOuts::Cover& cover) {
   // A file's check-out is no answer to the loss of an object's, or the reverse, unless that is
   // known.
-  std::vector<CheckOutNumber> ended;
+  std::vector<CheckOutNumber> ended = check_outs_.told_near(cover);
+  const HashSet<CheckOutNumber> told(ended.begin(), ended.end());
   HashSet<CheckOutNumber> repeated;
-  for (const auto* near : check_outs_.near(cover)) {
-    const bool overlaps = TakenCheckOuts::overlap(near->cover, cover);
-    if (near->told || (overlaps && near->has_ended())) {
-      ended.push_back(near->number);
-    } else if (overlaps) {
-      repeated.insert(near->number);
+  for (const auto* earlier : check_outs_.overlapping(cover)) {
+    if (told.contains(earlier->number)) continue;
+    if (earlier->has_ended()) {
+      ended.push_back(earlier->number);
+    } else {
+      repeated.insert(earlier->number);
     }
   }
   if (repeated.empty()) return ended;
@@ -45,8 +46,8 @@ std::optional<ObjectId> Client::covered(Lock& lock, const TakenCheckOuts::Taken&
 
 void Client::take_check_out(const protocol::TakeCheckOut& take,
                             const std::function<void()>& commit) {
-  TakenCheckOuts::Pending pending = TakenCheckOuts::prepare(take);
-  TakenCheckOuts::Taken& taken = pending.front();
+  TakenCheckOuts prepared = TakenCheckOuts::prepare(take);
+  TakenCheckOuts::Taken& taken = prepared.only();
   Lock lock(mutex_);
   const std::vector<CheckOutNumber> earlier = ended_before(lock, taken.cover);
   lock.unlock();
@@ -57,9 +58,8 @@ void Client::take_check_out(const protocol::TakeCheckOut& take,
     taken.doubt = doubt.id();
     unanswered = std::current_exception();
   }
-  taken.number = take.number;
   lock.lock();
-  check_outs_.add(pending);
+  check_outs_.add(prepared, take.number);
   if (unanswered) std::rethrow_exception(unanswered);
   try {
     for (const CheckOutNumber ended : earlier) check_outs_.renew(ended, taken.cover);

@@ -13,6 +13,20 @@ namespace strake::client {
 using protocol::Cause;
 using protocol::Failure;
 
+namespace {
+
+bool may_concern_watches(const protocol::ServerFrame& frame) {
+  const auto* message = std::get_if<protocol::ServerMessage>(&frame);
+  const auto may_answer_one = [](const protocol::Answer& answer) {
+    return !std::holds_alternative<protocol::Pages>(answer.reply) &&
+           !std::holds_alternative<protocol::Committed>(answer.reply);
+  };
+  return message == nullptr || !message->notices.touches.empty() ||
+         !message->notices.lapsed.empty() || std::ranges::any_of(message->answers, may_answer_one);
+}
+
+}  // namespace
+
 void Client::on_connected(Link::Attempt attempt) {
   const Lock lock(mutex_);
   if (!heeds(attempt)) return;
@@ -33,9 +47,10 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
     if (!heeds(attempt) || broken_) return;
     ++counters_.messages_received;
     counters_.bytes_received += frame.size();
+    const bool concerns_watches = !watchers_with_bells_.empty() && may_concern_watches(decoded);
     take(attempt, std::move(decoded));
     if (is_session(attempt) || !search_.has_alternatives()) gave_up_ = timed_out_ = false;
-    mind_bells();
+    if (concerns_watches) mind_bells();
   } catch (const std::exception& error) {
     if (!lock) lock.lock();
     if (!heeds(attempt) && !broken_) return;
@@ -222,6 +237,7 @@ void Client::drop(const Failure& why) {
   trouble_ = why;
   if (current_) {
     witness_ = current_->session.witness();
+    current_->feeds.close_all();
     current_->session.end(
         why.cause == Cause::denied
             ? why

@@ -6,8 +6,23 @@
 namespace strake::client {
 
 void Feeds::open(protocol::Key watch, std::shared_ptr<Feed> feed) {
-  feeds_[watch] = std::move(feed);
-  unseen_ = sent_;  // An earlier message says nothing of this watch.
+  feeds_[watch] = {std::move(feed), sent_.number};
+  unseen_ = sent_;
+}
+
+bool Feeds::close(protocol::Key watch) {
+  if (const Open* open = find_in(feeds_, watch)) bring_up_to_date(*open);
+  return feeds_.erase(watch) > 0;
+}
+
+void Feeds::close_all() {
+  for (const auto& [watch, open] : feeds_) bring_up_to_date(open);
+  feeds_.clear();
+}
+
+void Feeds::bring_up_to_date(const Open& open) const {
+  if (seen_.number < open.asked_in) return;
+  open.feed->through = std::max(open.feed->through.value_or(0), seen_.horizon);
 }
 
 void Feeds::note_sent(const protocol::ClientMessage& message) {
@@ -20,7 +35,7 @@ std::vector<protocol::Key> Feeds::take(const protocol::ServerMessage& message,
   std::vector<protocol::Key> behind;
   for (const auto& [watch, commit, first, count, author] : message.notices.touches) {
     if (!is_open(watch)) continue;
-    Feed& feed = *feeds_.at(watch);
+    Feed& feed = *feeds_.at(watch).feed;
     if (feed.changes.size() + count > limits::watch_backlog) {
       lapse(watch);
       behind.push_back(watch);
@@ -38,17 +53,15 @@ std::vector<protocol::Key> Feeds::take(const protocol::ServerMessage& message,
   for (const protocol::Key watch : message.notices.lapsed) lapse(watch);
 
   if (unseen_ && unseen_->number <= message.seen) {
-    for (const auto& [watch, feed] : feeds_) {
-      feed->through = std::max(feed->through.value_or(0), unseen_->horizon);
-    }
+    seen_ = *unseen_;
     unseen_.reset();
   }
   return behind;
 }
 
 void Feeds::lapse(protocol::Key watch) {
-  if (is_open(watch)) *feeds_.at(watch) = {};
-  close(watch);
+  if (is_open(watch)) *feeds_.at(watch).feed = {};
+  feeds_.erase(watch);
 }
 
 }  // namespace strake::client

@@ -18,7 +18,7 @@ struct Feed {
   std::vector<strake::Change> changes;
   std::vector<strake::Author> authors;
   // Every change up to this commit has been told, so another session can go on from here. Nothing
-  // if some were lost, which ends in a reread.
+  // if some were lost, which ends in a reread. It may lag for as long as the feed is open.
   std::optional<CommitNumber> through;
 };
 
@@ -31,7 +31,9 @@ class Feeds {
  public:
   // Call it once the request for the watch has been sent.
   void open(protocol::Key watch, std::shared_ptr<Feed> feed);
-  bool close(protocol::Key watch) { return feeds_.erase(watch) > 0; }
+  bool close(protocol::Key watch);
+  // Call as the session ends.
+  void close_all();
   [[nodiscard]] bool is_open(protocol::Key watch) const { return feeds_.contains(watch); }
 
   // Each must get every message. take() returns the watches that lapse here by falling behind,
@@ -46,11 +48,18 @@ class Feeds {
     CommitNumber horizon = 0;
   };
 
-  void lapse(protocol::Key watch);
+  struct Open {
+    std::shared_ptr<Feed> feed;
+    protocol::MessageNumber asked_in = 0;  // An earlier message says nothing of this watch.
+  };
 
-  HashMap<protocol::Key, std::shared_ptr<Feed>> feeds_;
+  void lapse(protocol::Key watch);
+  void bring_up_to_date(const Open& open) const;
+
+  HashMap<protocol::Key, Open> feeds_;
   Mark sent_;                   // The newest message.
   std::optional<Mark> unseen_;  // One that the server has yet to count as seen.
+  Mark seen_;                   // The last such one that it has counted.
 };
 
 }  // namespace strake::client

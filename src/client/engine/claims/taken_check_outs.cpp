@@ -1,6 +1,17 @@
 #include "engine/claims/taken_check_outs.hpp"
 
+#include "base/steps.hpp"
+
 namespace strake::client {
+namespace {
+
+template <class Index>
+void erase_entry(Index& index, typename Index::key_type key, typename Index::mapped_type place) {
+  const auto [first, last] = index.equal_range(key);
+  index.erase(std::ranges::find(first, last, place, &Index::value_type::second));
+}
+
+}  // namespace
 
 bool TakenCheckOuts::overlap(const Cover& one, const Cover& other) {
   const auto* fewer = &one.objects;
@@ -14,19 +25,44 @@ bool TakenCheckOuts::overlap(const Cover& one, const Cover& other) {
          std::ranges::any_of(*fewer, shares_objects);
 }
 
-TakenCheckOuts::Pending TakenCheckOuts::prepare(const protocol::TakeCheckOut& take) {
-  Pending pending(1);
-  Cover& cover = pending.front().cover;
-  cover.files.insert(take.files.begin(), take.files.end());
-  for (const protocol::ObjectRun& run : take.objects) {
+TakenCheckOuts::Cover TakenCheckOuts::cover_for(std::span<const protocol::ObjectRun> objects,
+                                                std::span<const FileId> files) {
+  Cover cover;
+  cover.files.insert(files.begin(), files.end());
+  for (const protocol::ObjectRun& run : objects) {
     cover.objects[page_of(run.first)].add(
         ObjectSet::Range{serial_of(run.first), serial_of(run.last())});
   }
-  return pending;
+  return cover;
+}
+
+TakenCheckOuts TakenCheckOuts::prepare(const protocol::TakeCheckOut& take) {
+  TakenCheckOuts prepared;
+  const auto place =
+      prepared.all_.insert(prepared.all_.end(), {.cover = cover_for(take.objects, take.files)});
+  prepared.by_number_.emplace(0, place);
+  for (const auto& [page, objects] : place->cover.objects) prepared.by_page_.emplace(page, place);
+  for (const FileId file : place->cover.files) prepared.by_file_.emplace(file, place);
+  return prepared;
+}
+
+void TakenCheckOuts::add(TakenCheckOuts& prepared, CheckOutNumber number) noexcept {
+  auto entry = prepared.by_number_.extract(prepared.by_number_.begin());
+  entry.key() = prepared.only().number = number;
+  by_number_.insert(std::move(entry));
+  by_page_.merge(prepared.by_page_);
+  by_file_.merge(prepared.by_file_);
+  all_.splice(all_.end(), prepared.all_);
 }
 
 void TakenCheckOuts::remove(CheckOutNumber number) noexcept {
-  all_.remove_if([&](const Taken& taken) { return taken.number == number; });
+  while (const auto entry = by_number_.extract(number)) {
+    const auto place = entry.mapped();
+    for (const auto& [page, objects] : place->cover.objects) erase_entry(by_page_, page, place);
+    for (const FileId file : place->cover.files) erase_entry(by_file_, file, place);
+    all_.erase(place);
+  }
+  told_.erase(number);
 }
 
 std::vector<CheckOutNumber> TakenCheckOuts::next_to_review() {
@@ -59,8 +95,8 @@ void TakenCheckOuts::renew(CheckOutNumber ended, const Cover& cover) {
 }
 
 TakenCheckOuts::Taken* TakenCheckOuts::find(CheckOutNumber number) {
-  const auto found = std::ranges::find(all_, number, &Taken::number);
-  return found != all_.end() ? &*found : nullptr;
+  const Place* place = find_in(by_number_, number);
+  return place != nullptr ? &**place : nullptr;
 }
 
 const TakenCheckOuts::Cover* TakenCheckOuts::cover_of(CheckOutNumber number) {
@@ -73,18 +109,56 @@ void TakenCheckOuts::keep(const protocol::CheckOuts& listed,
   HashMap<CheckOutNumber, Cover> kept;
   for (const protocol::CheckedOut& one : listed.all) {
     if (!kept_.contains(one.number) && std::ranges::count(wanted, one.number) == 0) continue;
-    kept[one.number] =
-        std::move(prepare({.objects = one.objects, .files = one.files}).front().cover);
+    kept[one.number] = cover_for(one.objects, one.files);
   }
   kept_ = std::move(kept);
 }
 
-std::vector<TakenCheckOuts::Taken*> TakenCheckOuts::near(const Cover& cover) {
+// With no `files`, it gives the check-outs of every file.
+std::vector<TakenCheckOuts::Taken*> TakenCheckOuts::naming(const Objects& objects,
+                                                           const HashSet<FileId>* files) {
   std::vector<Taken*> found;
-  for (Taken& taken : all_) {
-    if ((!taken.cover.files.empty() && !cover.objects.empty()) ||
-        (!cover.files.empty() && !taken.cover.objects.empty()) || overlap(taken.cover, cover)) {
-      found.push_back(&taken);
+  const auto add_if = [&](auto entries, auto is_wanted) {
+    for (auto entry = entries.first; entry != entries.second; ++entry, ++steps_taken) {
+      if (is_wanted(*entry->second)) found.push_back(&*entry->second);
+    }
+  };
+  for (const auto& page : objects) {
+    add_if(by_page_.equal_range(page.first), [&](const Taken& taken) {
+      return taken.cover.objects.at(page.first).overlap(page.second).has_value();
+    });
+  }
+  const auto any = [](const Taken& /*taken*/) { return true; };
+  if (files == nullptr) {
+    add_if(std::pair(by_file_.begin(), by_file_.end()), any);
+  } else {
+    for (const FileId file : *files) add_if(by_file_.equal_range(file), any);
+  }
+  std::ranges::sort(found, {}, &Taken::number);
+  found.erase(std::ranges::unique(found).begin(), found.end());
+  return found;
+}
+
+std::vector<TakenCheckOuts::Taken*> TakenCheckOuts::overlapping(const Cover& cover) {
+  return naming(cover.objects, &cover.files);
+}
+
+std::vector<TakenCheckOuts::Taken*> TakenCheckOuts::near(const Written& written) {
+  if (written.objects.empty()) return {};
+  return naming(written.objects, written.homes ? &*written.homes : nullptr);
+}
+
+void TakenCheckOuts::note_told(CheckOutNumber number) {
+  if (by_number_.contains(number)) told_.insert(number);
+}
+
+std::vector<CheckOutNumber> TakenCheckOuts::told_near(const Cover& cover) {
+  std::vector<CheckOutNumber> found;
+  for (const CheckOutNumber number : told_) {
+    const Cover& told = find(number)->cover;
+    if ((!told.files.empty() && !cover.objects.empty()) ||
+        (!cover.files.empty() && !told.objects.empty()) || overlap(told, cover)) {
+      found.push_back(number);
     }
   }
   return found;

@@ -1,5 +1,6 @@
 #pragma once
 #include <list>
+#include <map>
 
 #include "base/containers.hpp"
 #include "model/object_set.hpp"
@@ -18,24 +19,28 @@ class TakenCheckOuts {
     Objects objects;
     HashSet<FileId> files;
   };
+  // What a commit writes.
+  struct Written : Cover {
+    std::optional<HashSet<FileId>> homes;  // The files of its objects, if they are all known.
+  };
   struct Taken {
     CheckOutNumber number = 0;
     Cover cover;
     Cover renewed;                         // What has been checked out again since it ended.
     std::optional<TransactionId> doubt;    // The commit that took it, if that was not answered.
     std::vector<TransactionId> check_ins;  // Likewise, each that would have ended it.
-    bool told = false;                     // It has caused ClaimLost.
     bool lost = false;                     // It has ended, and the server knows of no check-in.
 
     [[nodiscard]] bool has_ended() const {
       return lost || !renewed.objects.empty() || !renewed.files.empty();
     }
   };
-  // A check-out that is about to be taken. Adding it needs no memory.
-  using Pending = std::list<Taken>;
 
-  [[nodiscard]] static Pending prepare(const protocol::TakeCheckOut& take);
-  void add(Pending& pending) noexcept { all_.splice(all_.end(), pending); }
+  // A check-out that is about to be taken, in a table of its own, so that adding it needs no
+  // memory.
+  [[nodiscard]] static TakenCheckOuts prepare(const protocol::TakeCheckOut& take);
+  [[nodiscard]] Taken& only() { return all_.front(); }
+  void add(TakenCheckOuts& prepared, CheckOutNumber number) noexcept;
   void remove(CheckOutNumber number) noexcept;
   // One that has ended no longer stands in the way of saves to what `cover` has.
   void renew(CheckOutNumber ended, const Cover& cover);
@@ -53,8 +58,15 @@ class TakenCheckOuts {
 
   // Whether both name one object, or one file.
   [[nodiscard]] static bool overlap(const Cover& one, const Cover& other);
-  // Those that may share an object with `cover`, for all that is known without objects' files.
-  [[nodiscard]] std::vector<Taken*> near(const Cover& cover);
+  // Those that name an object or a file that `cover` does.
+  [[nodiscard]] std::vector<Taken*> overlapping(const Cover& cover);
+  // Those that may cover a written object. Without its `homes`, that is every file's.
+  [[nodiscard]] std::vector<Taken*> near(const Written& written);
+  [[nodiscard]] std::size_t file_count() const { return by_file_.size(); }
+  // It has caused ClaimLost.
+  void note_told(CheckOutNumber number);
+  // Those of which that is so, and that may share an object with `cover`.
+  [[nodiscard]] std::vector<CheckOutNumber> told_near(const Cover& cover);
   // One of `written` that it covers. `files` must have their pages, if it needs_files().
   [[nodiscard]] static std::optional<ObjectId> covered(const Taken& taken, const Objects& written,
                                                        const Files& files);
@@ -65,7 +77,17 @@ class TakenCheckOuts {
  private:
   static constexpr std::size_t review_batch = 256;
 
-  std::list<Taken> all_;
+  using Place = std::list<Taken>::iterator;
+
+  [[nodiscard]] static Cover cover_for(std::span<const protocol::ObjectRun> objects,
+                                       std::span<const FileId> files);
+  [[nodiscard]] std::vector<Taken*> naming(const Objects& objects, const HashSet<FileId>* files);
+
+  std::list<Taken> all_;  // The next to be reviewed is first.
+  std::multimap<CheckOutNumber, Place> by_number_;
+  std::multimap<PageId, Place> by_page_;
+  std::multimap<FileId, Place> by_file_;
+  HashSet<CheckOutNumber> told_;
   HashMap<CheckOutNumber, Cover> kept_;
   std::size_t takes_ = 0;
 };

@@ -191,14 +191,18 @@ bool Participant::answered(Lock& lock, Call& call) {
   return came;
 }
 
+void Participant::fail_unanswered() {
+  footprint_.fail(
+      {protocol::Cause::unavailable,
+       client_.link_->interrupted()
+           ? "one of this transaction's waits was cancelled or interrupted; run it again"
+           : "the server did not answer in time; run the transaction again"});
+}
+
 protocol::Reply& Participant::await(Lock& lock, Call& call) {
   // An interrupted caller drops its result, so the transaction fails even if the reply came.
   if (!answered(lock, call) || client_.link_->interrupted()) {
-    footprint_.fail(
-        {protocol::Cause::unavailable,
-         client_.link_->interrupted()
-             ? "one of this transaction's waits was cancelled or interrupted; run it again"
-             : "the server did not answer in time; run the transaction again"});
+    fail_unanswered();
   } else if (const auto* failure = std::get_if<protocol::Failure>(&*call.reply)) {
     if (fails_transaction(failure->cause)) footprint_.fail(*failure);
   }

@@ -62,6 +62,8 @@ class Participant {
   [[nodiscard]] std::shared_ptr<Call> ask(protocol::Request request) STRAKE_REQUIRES(client_mutex);
   // Waits for a reply, and says whether it came.
   [[nodiscard]] bool answered(Lock& lock, Call& call) STRAKE_REQUIRES(client_mutex);
+  // Fails the transaction, since a wait has ended with no reply.
+  void fail_unanswered() STRAKE_REQUIRES(client_mutex);
   // Waits for a reply. Throws if the transaction has failed, as it does if none comes.
   protocol::Reply& await(Lock& lock, Call& call) STRAKE_REQUIRES(client_mutex);
   // Call after adding a read or write to the footprint. Discloses before too many pile up.

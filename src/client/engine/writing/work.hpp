@@ -223,20 +223,26 @@ class Work {
   void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began)
       STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] bool requires_check_out(CheckOutNumber number) const;
+  [[nodiscard]] TakenCheckOuts::Written written_by(Lock& lock, std::span<const Redo> parts)
+      STRAKE_REQUIRES(client_mutex);
+  // The files of these pages, unless relying on every file's check-out is cheaper than asking.
+  [[nodiscard]] std::optional<HashSet<FileId>> homes_of(Lock& lock,
+                                                        const TakenCheckOuts::Objects& pages)
+      STRAKE_REQUIRES(client_mutex);
   // What it writes, less what is covered by the check-outs that it requires. It may leave out what
   // no other check-out of the connection covers.
-  [[nodiscard]] TakenCheckOuts::Cover unvouched(Lock& lock, std::span<const Redo> parts)
+  [[nodiscard]] TakenCheckOuts::Written unvouched(Lock& lock, std::span<const Redo> parts)
       STRAKE_REQUIRES(client_mutex);
   // Makes the commit depend on the connection's check-outs of what it writes. These throw ClaimLost
   // if one of those is known to be lost.
   void rely_on_check_outs(Lock& lock, std::span<const Redo> parts) STRAKE_REQUIRES(client_mutex);
-  void check_lost_check_outs(Lock& lock, const TakenCheckOuts::Cover& written)
+  void check_lost_check_outs(Lock& lock, const TakenCheckOuts::Written& written)
       STRAKE_REQUIRES(client_mutex);
   // It makes a Conflict of a refusal for the check-out of a file that the commit does not write.
   void note_lost_check_out(Lock& lock, protocol::Failure& refusal, std::span<const Redo> parts)
       STRAKE_REQUIRES(client_mutex);
   // Learns whether those that were not answered have been taken.
-  void settle_check_outs(Lock& lock, const TakenCheckOuts::Cover& written)
+  void settle_check_outs(Lock& lock, const TakenCheckOuts::Written& written)
       STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] bool send_commit(Lock& lock, protocol::Commit request,
                                  const std::shared_ptr<Call>& call) noexcept

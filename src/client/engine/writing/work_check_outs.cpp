@@ -9,25 +9,55 @@
 namespace strake::client {
 namespace {
 
-TakenCheckOuts::Cover written_by(std::span<const Redo> parts) {
-  TakenCheckOuts::Cover written;
+// To name this many in a commit costs both ends about what one more request does.
+constexpr std::size_t check_outs_for_a_request = 256;
+
+}  // namespace
+
+TakenCheckOuts::Written Work::written_by(Lock& lock, std::span<const Redo> parts) {
+  TakenCheckOuts::Written written;
   for (const Redo& part : parts) {
     for (const PageRedo& redo : part.pages()) {
       written.objects[redo.page].add(redo.blind ? ObjectSet::all() : redo.objects);
     }
   }
+  written.homes = homes_of(lock, written.objects);
   return written;
 }
 
-}  // namespace
+std::optional<HashSet<FileId>> Work::homes_of(Lock& lock, const TakenCheckOuts::Objects& pages) {
+  const std::size_t most_requests = client_.check_outs_.file_count() / check_outs_for_a_request;
+  const auto& failure = participant_.footprint().failure;
+  if (most_requests == 0 || failure) return std::nullopt;
+  HashSet<FileId> homes;
+  HashMap<ExtentIndex, std::shared_ptr<Call>> unknown;
+  for (const auto& [page, objects] : pages) {
+    if (const auto file = client_.current_->ids.file_of(page)) {
+      homes.insert(*file);
+    } else {
+      unknown.try_emplace(extent_of(page));
+    }
+  }
+  if (unknown.size() > most_requests) return std::nullopt;
+  for (auto& [extent, call] : unknown) call = client_.ask(protocol::TakeSerials{extent});
+  for (const auto& [extent, call] : unknown) {
+    if (!participant_.answered(lock, *call)) participant_.fail_unanswered();
+    // A full disk refuses serials, and may still take this commit.
+    const auto* serials = failure ? nullptr : std::get_if<protocol::Serials>(&*call->reply);
+    if (serials == nullptr) return std::nullopt;
+    client_.current_->ids.add_serials(extent, *serials);
+    homes.insert(serials->file);
+  }
+  return homes;
+}
 
 bool Work::requires_check_out(CheckOutNumber number) const {
   return check_out_terms_ && std::ranges::count(check_out_terms_->strictly_required(), number) > 0;
 }
 
-TakenCheckOuts::Cover Work::unvouched(Lock& lock, std::span<const Redo> parts) {
+TakenCheckOuts::Written Work::unvouched(Lock& lock, std::span<const Redo> parts) {
   TakenCheckOuts& taken = client_.check_outs_;
-  TakenCheckOuts::Cover written = written_by(parts);
+  TakenCheckOuts::Written written = written_by(lock, parts);
   if (!check_out_terms_) return written;
   const auto required = check_out_terms_->strictly_required();
   const auto not_required = [&] {
@@ -71,7 +101,7 @@ void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
     for (const CheckOutNumber number : taken.next_to_review()) check_out_terms().rely_on(number);
     return;
   }
-  const TakenCheckOuts::Cover written = unvouched(lock, parts);
+  const TakenCheckOuts::Written written = unvouched(lock, parts);
   settle_check_outs(lock, written);
   std::vector<CheckOutNumber> numbers;
   for (const auto* near : taken.near(written)) {
@@ -94,7 +124,7 @@ void Work::rely_on_check_outs(Lock& lock, std::span<const Redo> parts) {
   participant_.raise_failure();
 }
 
-void Work::settle_check_outs(Lock& lock, const TakenCheckOuts::Cover& written) {
+void Work::settle_check_outs(Lock& lock, const TakenCheckOuts::Written& written) {
   TakenCheckOuts& taken = client_.check_outs_;
   std::vector<std::pair<CheckOutNumber, TransactionId>> doubts;
   for (const auto* near : taken.near(written)) {
@@ -113,7 +143,7 @@ void Work::settle_check_outs(Lock& lock, const TakenCheckOuts::Cover& written) {
   }
 }
 
-void Work::check_lost_check_outs(Lock& lock, const TakenCheckOuts::Cover& written) {
+void Work::check_lost_check_outs(Lock& lock, const TakenCheckOuts::Written& written) {
   std::vector<TakenCheckOuts::Taken> lost;
   for (const auto* near : client_.check_outs_.near(written)) {
     if (near->lost) lost.push_back(*near);
@@ -121,7 +151,7 @@ void Work::check_lost_check_outs(Lock& lock, const TakenCheckOuts::Cover& writte
   for (const TakenCheckOuts::Taken& one : lost) {
     const auto object = client_.covered(lock, one, written.objects);
     if (!object) continue;
-    if (auto* taken = client_.check_outs_.find(one.number)) taken->told = true;
+    client_.check_outs_.note_told(one.number);
     throw ClaimLost(fmt::format("check-out {} has ended, so others may have changed object {}; "
                                 "check it out again, read it again and merge",
                                 one.number, fmt::underlying(*object)),
@@ -139,10 +169,9 @@ void Work::note_lost_check_out(Lock& lock, protocol::Failure& refusal,
   std::istringstream numbers(refusal.holder);
   numbers.imbue(std::locale::classic());
   for (CheckOutNumber number = 0; numbers >> number;) {
-    const bool required = requires_check_out(number);  // Then the refusal is thrown as it is.
-    if (auto* ended = client_.check_outs_.find(number))
-      (required ? ended->told : ended->lost) = true;
-    if (required) return;
+    // The refusal is then thrown as it is.
+    if (requires_check_out(number)) return client_.check_outs_.note_told(number);
+    if (auto* ended = client_.check_outs_.find(number)) ended->lost = true;
   }
   check_lost_check_outs(lock, unvouched(lock, parts));
   refusal = {protocol::Cause::conflict,
