@@ -162,3 +162,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 124 [The scripts of earlier faults, run on 0.5.0](124-running-the-earlier-scripts.md)
 - 125 [The tests that 0.5.0 changed, checked](125-the-changed-tests-checked.md)
 - 126 [The peak before the speed work](126-the-peak-before-the-speed-work.md)
+- 127 [Where the time goes](127-where-the-time-goes.md)
