@@ -16,7 +16,9 @@ std::uint64_t share_of(Bytes block, std::size_t offset, const GroupHeader& heade
 }  // namespace
 
 void add_parity(std::span<std::byte> into, Bytes from) {
-  std::ranges::transform(into, from, into.begin(), std::bit_xor());
+  // The compiler makes vectors of this loop, but not of one over two ranges.
+  const std::size_t size = std::min(into.size(), from.size());
+  for (std::size_t at = 0; at < size; ++at) into[at] ^= from[at];
 }
 
 void fill_parity(std::span<std::byte> group) {

@@ -40,6 +40,7 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
   for (const int fatal : {SIGABRT, SIGSEGV}) std::ignore = std::signal(fatal, on_fatal_signal);
 
+  const strake::Probes& counts = strake::probes();
   std::uint64_t failed = 0;
   std::uint64_t attempts = 0;
   std::uint64_t commits = 0;
@@ -55,7 +56,7 @@ int main(int argc, char** argv) try {
     attempts += report.attempts;
     commits += report.commits;
   }
-  for (const auto& [name, runs] : strake::probes()) {
+  for (const auto& [name, runs] : counts) {
     if (probes) print_line(fmt::format("{:10} {}", runs.load(), name));
   }
   print_line(fmt::format("{} seeds, {} failed, {} attempts, {} commits", count, failed, attempts,
