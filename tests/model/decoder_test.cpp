@@ -29,6 +29,21 @@ TYPED_TEST(Wire, RefusesEveryTruncationAndExcess) {
   }
 }
 
+TYPED_TEST(Wire, IsEncodedInOnePassOnlyIfItFits) {
+  Dice dice(8);
+  for (int round = 0; round < 20; ++round) {
+    const auto message = random_value<TypeParam>(dice);
+    const Buffer bytes = encode(message);
+    for (std::size_t size = 1; size <= bytes.size(); ++size) {
+      std::vector<std::byte> room(size + 1, std::byte{0x5a});
+      const auto used = encode_within(std::span(room).first(size), message);
+      ASSERT_EQ(used, size == bytes.size() ? std::optional(size) : std::nullopt);
+      ASSERT_EQ(room.back(), std::byte{0x5a});
+      ASSERT_TRUE(!used || std::ranges::equal(std::span(room).first(size), bytes.bytes()));
+    }
+  }
+}
+
 struct Small {
   static constexpr bool compact = true;
   std::uint32_t number = 0;

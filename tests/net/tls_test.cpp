@@ -59,5 +59,36 @@ TEST(Tls, KeysAreUpdatedBeforeTheyWearOut) {
   EXPECT_THAT(updates, testing::AllOf(testing::Ge(19), testing::Le(25)));
 }
 
+TEST(Tls, MessagesOfAnySizeFollowTheQueuedFramesInOrder) {
+  asio::io_context context;
+  tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  Socket near(context);
+  Socket far(context);
+  near.connect(acceptor.local_endpoint());
+  acceptor.accept(far);
+  Channel client(TlsContext::client(), std::move(near));
+  Channel server(TlsContext::server(random_hex(key_bytes)), std::move(far));
+  for (bool done = false; !done;) {
+    const bool client_done = client.handshake();
+    done = server.handshake() && client_done;
+  }
+
+  const auto next_text = [&] {
+    std::optional<Buffer> frame;
+    while (!(frame = client.receive(4 * Channel::slice))) server.flush();
+    return decode<std::string>(frame->bytes());
+  };
+  for (const std::size_t queued : {0, 10, 16'370, 16'380, 65'520, 65'530, 100'000}) {
+    for (const std::size_t sent : {0, 16'376, 49'150, 65'510, 65'520, 65'528, 65'529, 200'000}) {
+      const std::string first(queued, 'q');
+      const std::string second(sent, 's');
+      if (queued > 0) server.queue(encode(first));
+      server.send(second);
+      ASSERT_TRUE(queued == 0 || next_text() == first) << queued << ", " << sent;
+      ASSERT_TRUE(next_text() == second) << queued << ", " << sent;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace strake::net

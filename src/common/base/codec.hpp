@@ -73,117 +73,145 @@ struct CodecLayout {
   bool operator==(const CodecLayout&) const = default;
 };
 
-// A sink that only adds up sizes.
-struct ByteCounter {
-  std::size_t& size;
-  void operator()(Bytes piece) const { size += piece.size(); }
+// Where an encoding goes. Each output is a small value whose add() gives the output that follows.
+// So it stays in registers, where a member would be read again after each byte that is written.
+namespace output {
+
+struct Counter {
+  std::size_t size = 0;
+  [[nodiscard]] Counter add(Bytes piece) const { return {size + piece.size()}; }
 };
 
-// Hands a value's encoding, piece by piece, to `sink(Bytes)`.
-template <class Sink, CodecLayout layout = CodecLayout{}>
+// Once a piece has not fitted, it writes no more, and `next` is null.
+struct Memory {
+  std::byte* next = nullptr;
+  std::size_t room = 0;
+  [[nodiscard, gnu::always_inline]] Memory add(Bytes piece) const {
+    if (piece.size() > room) [[unlikely]] {
+      return {};
+    }
+    return {copy_bytes(piece, next), room - piece.size()};
+  }
+};
+
+template <class Sink>
+struct Calls {
+  const Sink* sink = nullptr;
+  [[nodiscard]] Calls add(Bytes piece) const {
+    (*sink)(piece);
+    return *this;
+  }
+};
+
+}  // namespace output
+
+template <class Output, CodecLayout layout = CodecLayout{}>
 class Encoder {
  public:
-  explicit Encoder(Sink sink) : sink_(std::forward<Sink>(sink)) {}
-
   template <class T>
-  void put(const T& value) {
-    if constexpr (constexpr CodecLayout inner = layout.of<T>(); inner == layout) {
-      write(value);
+  [[nodiscard, gnu::always_inline]] static Output put(Output out, const T& value) {
+    if constexpr (constexpr CodecLayout inner = layout.of<T>(); inner != layout) {
+      return Encoder<Output, inner>::put(out, value);
+    } else if constexpr (layout.short_numbers && std::unsigned_integral<T> && sizeof(T) > 1) {
+      return put_leb128(out, value);
+    } else if constexpr (Scalar<T>) {
+      return out.add(std::as_bytes(std::span(&value, 1)));
     } else {
-      Encoder<Sink&, inner>(sink_).put(value);
+      return write(out, value);
     }
   }
 
  private:
   template <class T>
-  void write(const T& value) {
-    if constexpr (layout.short_numbers && std::unsigned_integral<T> && sizeof(T) > 1) {
-      put_leb128(value);
-    } else if constexpr (Scalar<T>) {
-      sink_(std::as_bytes(std::span(&value, 1)));
-    } else if constexpr (SelfChecking<T>) {
-      put(value.encoded());
+  static Output write(Output out, const T& value) {
+    if constexpr (SelfChecking<T>) {
+      out = put(out, value.encoded());
     } else if constexpr (List<T>) {
-      put_count(value.size());
-      for (const auto& element : value) put(element);
+      out = put_count(out, value.size());
+      for (const auto& element : value) out = put(out, element);
     } else {
-      std::size_t added = 0;
-      boost::pfr::for_each_field(value, [&]<class Field>(const Field& field) {
-        if constexpr (is_added_field<Field>) {
-          static_assert(layout.additions, "only an extensible message can have an added field");
-          added += field.value.has_value() ? 1 : 0;
-        } else {
-          this->put(field);
-        }
-      });
-      if constexpr (layout.additions) put_added_fields(value, added);
+      std::apply([&](const auto&... fields) { ((out = put_field(out, fields)), ...); },
+                 boost::pfr::structure_tie(value));
+      if constexpr (layout.additions) out = put_added_fields(out, value);
     }
+    return out;
   }
 
-  void write(const Buffer& buffer) {
-    put_count(buffer.size());
-    sink_(buffer.bytes());
+  static Output write(Output out, const Buffer& buffer) { return put_bytes(out, buffer.bytes()); }
+
+  static Output write(Output out, const std::string& text) {
+    return put_bytes(out, std::as_bytes(std::span(text)));
   }
 
   template <class T>
-  void write(const std::optional<T>& value) {
-    put(value.has_value());
-    if (value) put(*value);
+  static Output write(Output out, const std::optional<T>& value) {
+    out = put(out, value.has_value());
+    return value ? put(out, *value) : out;
   }
 
   template <class... T>
-  void write(const std::variant<T...>& value) {
+  static Output write(Output out, const std::variant<T...>& value) {
     static_assert(sizeof...(T) <= CodecLayout::added_alternative);
     const auto index = static_cast<std::uint8_t>(value.index());
-    std::visit(
-        [&]<class Alternative>(const Alternative& alternative) {
+    return std::visit(
+        [out, index]<class Alternative>(const Alternative& alternative) {
           if constexpr (AddedAlternative<Alternative>) {
             static_assert(layout.additions, "only an extensible message can gain an alternative");
-            this->put(static_cast<std::uint8_t>(index | CodecLayout::added_alternative));
-            this->put_with_size(alternative);
+            const auto marked = static_cast<std::uint8_t>(index | CodecLayout::added_alternative);
+            return put_with_size(put(out, marked), alternative);
           } else {
-            this->put(index);
-            this->put(alternative);
+            return put(put(out, index), alternative);
           }
         },
         value);
   }
 
+  // Added fields come after all the others.
+  template <class Field>
+  [[gnu::always_inline]] static Output put_field(Output out, const Field& field) {
+    if constexpr (is_added_field<Field>) {
+      static_assert(layout.additions, "only an extensible message can have an added field");
+      return out;
+    } else {
+      return put(out, field);
+    }
+  }
+
   template <class T>
-  void put_added_fields(const T& value, std::size_t count) {
-    put_count(count);
-    if (count == 0) return;
+  static Output put_added_fields(Output out, const T& value) {
+    std::size_t count = 0;
+    boost::pfr::for_each_field(value, [&]<class Field>([[maybe_unused]] const Field& field) {
+      if constexpr (is_added_field<Field>) count += field.value.has_value() ? 1 : 0;
+    });
+    out = put_count(out, count);
     std::size_t place = 0;
-    boost::pfr::for_each_field(value, [&]<class Field>(const Field& field) {
+    boost::pfr::for_each_field(value, [&]<class Field>([[maybe_unused]] const Field& field) {
       if constexpr (is_added_field<Field>) {
-        if (field.value) {
-          this->put_count((2 * place) + (Field::required ? 1 : 0));
-          this->put_with_size(*field.value);
-        }
-        ++place;
+        const std::size_t tag = (2 * place++) + (Field::required ? 1 : 0);
+        if (field.value) out = put_with_size(put_count(out, tag), *field.value);
       }
     });
+    return out;
   }
 
   template <class T>
-  void put_with_size(const T& value) {
-    std::size_t size = 0;
-    Encoder<ByteCounter, layout>({size}).put(value);
-    put_count(size);
-    put(value);
+  static Output put_with_size(Output out, const T& value) {
+    return put(put_count(out, Encoder<output::Counter, layout>::put({}, value).size), value);
   }
 
-  void put_count(std::size_t count) {
+  static Output put_bytes(Output out, Bytes bytes) {
+    return put_count(out, bytes.size()).add(bytes);
+  }
+
+  static Output put_count(Output out, std::size_t count) {
     const auto narrow = static_cast<std::uint32_t>(count);
-    layout.short_counts ? put_leb128(narrow) : put(narrow);
+    return layout.short_counts ? put_leb128(out, narrow) : put(out, narrow);
   }
 
-  void put_leb128(std::unsigned_integral auto rest) {
-    for (; rest >= 0x80; rest >>= 7) put(static_cast<std::uint8_t>(rest | 0x80));
-    put(static_cast<std::uint8_t>(rest));
+  static Output put_leb128(Output out, std::uint64_t rest) {
+    for (; rest >= 0x80; rest >>= 7) out = put(out, static_cast<std::uint8_t>(rest | 0x80));
+    return put(out, static_cast<std::uint8_t>(rest));
   }
-
-  Sink sink_;
 };
 
 // Reads values from untrusted bytes, allocating in proportion to what it has read.
@@ -201,22 +229,27 @@ class Decoder {
   template <class T>
   [[nodiscard]] T get() {
     T value = make<CodecLayout{}, T>();
-    if (!understood_) throw Malformed("it has an addition that only a later release can read");
+    if (!understood_) refuse("it has an addition that only a later release can read");
     return value;
   }
 
-  [[nodiscard]] Bytes take(std::size_t size) {
-    if (size > rest_.size()) throw Malformed("it ends too soon");
+  [[nodiscard, gnu::always_inline]] Bytes take(std::size_t size) {
+    if (size > rest_.size()) refuse("it ends too soon");
     const Bytes taken = rest_.first(size);
     rest_ = rest_.subspan(size);
     return taken;
   }
 
   void require_done() const {
-    if (!done()) throw Malformed("it has bytes left over");
+    if (!done()) refuse("it has bytes left over");
   }
 
  private:
+  // It is out of line, so that the usual path is short enough to be inlined.
+  [[noreturn, gnu::cold, gnu::noinline]] static void refuse(const char* why) {
+    throw Malformed(why);
+  }
+
   template <CodecLayout outer, class T>
   [[nodiscard]] T make() {
     T value{};
@@ -233,7 +266,7 @@ class Decoder {
   void read(T& value) {
     if constexpr (std::is_same_v<T, bool>) {
       const std::uint8_t byte = get_byte();
-      if (byte > 1) throw Malformed("a flag is neither 0 nor 1");
+      if (byte > 1) refuse("a flag is neither 0 nor 1");
       value = byte == 1;
     } else if constexpr (layout.short_numbers && std::unsigned_integral<T> && sizeof(T) > 1) {
       value = get_leb128<T>();
@@ -244,11 +277,7 @@ class Decoder {
     } else if constexpr (List<T>) {
       const std::uint32_t count = get_count<layout>();
       value.clear();  // Its field may have a default.
-      value.reserve(std::min<std::size_t>({count, rest_.size(), 256}));
-      for (std::uint32_t i = 0; i < count; ++i) {
-        value.push_back({});
-        fill<layout>(value.back());
-      }
+      if (count > 0) read_elements<layout>(value, count);
     } else {
       boost::pfr::for_each_field(value, [&]<class Field>(Field& field) {
         if constexpr (!is_added_field<Field>) this->fill<layout>(field);
@@ -259,6 +288,25 @@ class Decoder {
         }
       }
     }
+  }
+
+  template <CodecLayout layout, class T>
+  void read_elements(T& list, std::uint32_t count) {
+    list.reserve(std::min<std::size_t>({count, rest_.size(), 256}));
+    for (std::uint32_t i = 0; i < count; ++i) {
+      if constexpr (requires { list.emplace_back(); }) {
+        list.emplace_back();
+      } else {
+        list.push_back({});
+      }
+      fill<layout>(list.back());
+    }
+  }
+
+  template <CodecLayout layout>
+  void read(std::string& text) {
+    const Bytes bytes = take(get_count<layout>());
+    text.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   }
 
   template <CodecLayout layout>
@@ -283,7 +331,7 @@ class Decoder {
     const bool added = layout.additions && byte >= CodecLayout::added_alternative;
     const std::size_t index = added ? byte - CodecLayout::added_alternative : byte;
     if (index >= sizeof...(T)) {
-      if (!added) throw Malformed("it is of an unknown type");
+      if (!added) refuse("it is of an unknown type");
       if constexpr (has_stand_in<Variant>) value.template emplace<stand_in_index<Variant>>();
       return skip(/*required=*/!has_stand_in<Variant>);
     }
@@ -291,7 +339,7 @@ class Decoder {
       constexpr bool known_as_added = AddedAlternative<std::variant_alternative_t<known, Variant>>;
       static_assert(known <= stand_in_index<Variant> || known_as_added,
                     "what follows a stand-in must be marked as added");
-      if (added != known_as_added) throw Malformed("it is of an unknown type");
+      if (added != known_as_added) refuse("it is of an unknown type");
       this->read_alternative<layout, known>(value);
     });
   }
@@ -320,12 +368,12 @@ class Decoder {
       const std::uint32_t tag = get_count<layout>();
       const std::uint32_t wanted = tag / 2;
       const bool required = tag % 2 == 1;
-      if (wanted < std::exchange(least, wanted + 1)) throw Malformed("its fields are out of order");
+      if (wanted < std::exchange(least, wanted + 1)) refuse("its fields are out of order");
       std::uint32_t known = 0;
       boost::pfr::for_each_field(value, [&]<class Field>(Field& field) {
         if constexpr (is_added_field<Field>) {
           if (known++ != wanted) return;
-          if (required != Field::required) throw Malformed("a field is of the wrong kind");
+          if (required != Field::required) refuse("a field is of the wrong kind");
           this->fill_with_size<layout>(field.value.emplace());
         }
       });
@@ -360,15 +408,20 @@ class Decoder {
   template <class T>
   [[nodiscard]] T get_leb128() {
     T value = 0;
+    Bytes rest = rest_;  // The compiler cannot keep a member in a register while it reads bytes.
     for (int shift = 0; shift < std::numeric_limits<T>::digits; shift += 7) {
-      const std::uint8_t byte = get_byte();
+      if (rest.empty()) refuse("it ends too soon");
+      const auto byte = load<std::uint8_t>(rest.data());
+      rest = rest.subspan(1);
       const T bits = byte & 0x7fU;
       if (bits > std::numeric_limits<T>::max() >> shift) break;
       value |= bits << shift;
-      if (byte == 0 && shift > 0) throw Malformed("a number is padded with zeros");
-      if (byte < 0x80) return value;
+      if (byte >= 0x80) continue;
+      if (byte == 0 && shift > 0) refuse("a number is padded with zeros");
+      rest_ = rest;
+      return value;
     }
-    throw Malformed("a number is too large");
+    refuse("a number is too large");
   }
 
   Bytes rest_;
@@ -380,15 +433,26 @@ class Decoder {
 
 template <class T>
 [[nodiscard]] std::size_t encoded_size(const T& value) {
-  std::size_t size = 0;
-  Encoder(ByteCounter{size}).put(value);
-  return size;
+  return Encoder<output::Counter>::put({}, value).size;
+}
+
+// Writes the encoding at the start of `room`, and gives its size. Nothing if it does not fit.
+template <class T>
+[[nodiscard]] std::optional<std::size_t> encode_within(std::span<std::byte> room, const T& value) {
+  const output::Memory rest = Encoder<output::Memory>::put({room.data(), room.size()}, value);
+  return rest.next != nullptr ? std::optional(room.size() - rest.room) : std::nullopt;
 }
 
 // Writes encoded_size(value) bytes at `to`.
 template <class T>
 void encode_into(std::byte* to, const T& value) {
-  Encoder([&](Bytes piece) { to = copy_bytes(piece, to); }).put(value);
+  std::ignore = Encoder<output::Memory>::put({to, std::numeric_limits<std::size_t>::max()}, value);
+}
+
+// Hands the encoding, piece by piece, to `sink(Bytes)`.
+template <class Sink, class T>
+void encode_to(const Sink& sink, const T& value) {
+  std::ignore = Encoder<output::Calls<Sink>>::put({&sink}, value);
 }
 
 template <class T>

@@ -205,19 +205,16 @@ Channel::Flow Channel::write_sealed() {
   return queued_.empty() ? Flow::idle : Flow::more;
 }
 
-// Encrypts a slice of the queue. Small frames share a record, and so a system call.
-void Channel::seal_queued() {
-  const std::size_t most = std::min(backlog_ + queued_.size() * header_.size(), slice);
-  Plain plain(most + header_.size(), boost::container::default_init);
+std::size_t Channel::take_queued(std::span<std::byte> plain) {
   std::size_t size = 0;
   auto frame = queued_.begin();
-  while (frame != queued_.end() && size < slice) {
+  while (frame != queued_.end() && size + header_.size() < plain.size()) {
     const Bytes rest = frame->bytes.bytes().subspan(taken_);
-    const Bytes piece = rest.first(std::min(rest.size(), slice - size));
     if (taken_ == 0) {
       store(plain.data() + size, header_for(frame->kind, rest.size()));
       size += header_.size();
     }
+    const Bytes piece = rest.first(std::min(rest.size(), plain.size() - size));
     copy_bytes(piece, plain.data() + size);
     size += piece.size();
     backlog_ -= piece.size();
@@ -228,7 +225,13 @@ void Channel::seal_queued() {
     }
   }
   queued_.erase(queued_.begin(), frame);
-  seal({plain.data(), size});
+  return size;
+}
+
+// Encrypts a slice of the queue. Small frames share a record, and so a system call.
+void Channel::seal_queued() {
+  Plain plain(std::min(queued_bytes() + header_.size() + 1, slice), boost::container::default_init);
+  seal({plain.data(), take_queued({plain.data(), plain.size()})});
 }
 
 void Channel::seal(Bytes plain) {

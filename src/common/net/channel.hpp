@@ -71,19 +71,21 @@ class Channel {
   // If the connection has failed, or memory has run out, the frames are dropped and receive()
   // reports the end.
   Flow flush() noexcept;
-  // As queue(encode(value)) and flush(), but a small message needs no memory of its own.
+  // As queue(encode(value)) and flush(). But a message of up to a slice is encoded in one pass, on
+  // the stack, and shares its record with the small frames that are queued.
   template <class T>
   Flow send(const T& value) {
-    const std::size_t size = encoded_size(value);
-    if (!queued_.empty() || !sealed_.empty() || size + header_.size() > record) {
-      queue(encode(value));
-      return flush();
+    if (sealed_.empty() && taken_ == 0 && queued_bytes() < record) {
+      std::array<std::byte, slice> plain;  // NOLINT(*-member-init): only what is written is read.
+      const std::span body = std::span(plain).subspan(queued_bytes() + header_.size());
+      if (const auto size = encode_within(body, value)) {
+        store(plain.data() + take_queued(plain), header_for(protocol::Frame::Kind::message, *size));
+        seal({plain.data(), body.data() + *size});
+        return write_sealed();
+      }
     }
-    Plain plain(header_.size() + size, boost::container::default_init);
-    store(plain.data(), header_for(protocol::Frame::Kind::message, size));
-    encode_into(plain.data() + header_.size(), value);
-    seal({plain.data(), plain.size()});
-    return write_sealed();
+    queue(encode(value));
+    return flush();
   }
   // The kernel then takes only about so many bytes that it cannot send yet. The rest stay here,
   // where the sender can see that the link is slow.
@@ -128,6 +130,12 @@ class Channel {
   bool fill(std::span<std::byte> part);
   void make_room(std::size_t size);
   void end_turn();
+  // With a header for each frame.
+  [[nodiscard]] std::size_t queued_bytes() const {
+    return backlog_ + (queued_.size() * header_.size());
+  }
+  // Moves as much of the queue as fits, and says how many bytes that is.
+  std::size_t take_queued(std::span<std::byte> plain);
   void seal_queued();
   void seal(Bytes plain);
   Flow write_sealed();

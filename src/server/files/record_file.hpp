@@ -78,7 +78,7 @@ class RecordWriter {
   // However large the record is, it makes no copy of the whole.
   template <class T>
   void add(const T& record) {
-    add_frame(encoded_size(record), [&](const auto& sink) { Encoder(sink).put(record); });
+    add_frame(encoded_size(record), [&](const auto& sink) { encode_to(sink, record); });
   }
   // What adding `record` would make of end().offset.
   template <class T>
