@@ -577,73 +577,6 @@ TEST(StorePages, BulkReadsLeaveTheCacheAndRestartsWarmIt) {
   for (PageId page = 0; page < 50; ++page) EXPECT_TRUE(cached(page));
 }
 
-TEST(StorePages, AVersionFromDiskIsKeptBuiltOnlyOnceItIsReadAgain) {
-  StoreOptions options = StoreOptions::tiny();
-  options.memory_bytes = 64 << 20;
-  Rig rig(1, options);
-  rewrite(rig, 1);
-  rig.idle();
-  rig.commit(Rig::put(object_id(1, 1), "unfolded"));
-  rig.store = std::make_unique<Store>(rig.disk, options, 1);
-  Store& store = *rig.store;
-
-  ASSERT_FALSE(store.try_read(1, store.newest(), false));
-  const Page first = store.read(1, store.newest(), false);
-  const Page second = store.read(1, store.newest(), false);
-  const Page third = store.read(1, store.newest(), false);
-  EXPECT_NE(first.encoded().data(), second.encoded().data());
-  EXPECT_EQ(second.encoded().data(), third.encoded().data());
-}
-
-TEST(StorePages, WithMemoryToSpareTheNewestVersionOfEachPageStaysBuilt) {
-  StoreOptions options = StoreOptions::tiny();
-  options.memory_bytes = 16 << 20;
-  options.min_tail_bytes = options.max_tail_bytes = 4 << 20;
-  Rig rig(1, options);
-  const auto read = [&](PageId page) { return rig.store->read(page, rig.store->newest(), false); };
-  std::vector<Page> built;
-  for (PageId page = 1; page <= 100; ++page) {
-    rig.commit(Rig::put(object_id(page, 1), std::string(7000, 'x')));
-  }
-  rig.idle();
-  for (PageId page = 1; page <= 100; ++page) {
-    std::ignore = read(page);
-    rig.commit(Rig::put(object_id(page, 2), "unfolded"));
-    std::ignore = read(page);
-    built.push_back(read(page));
-  }
-  for (PageId page = 1; const Page& image : built) {
-    EXPECT_EQ(read(page++).encoded().data(), image.encoded().data());
-  }
-}
-
-TEST(StorePages, WithRoomForOneImageOfEachPageReadersKeepTheOneThatTheyWant) {
-  constexpr PageId pages = 700;
-  StoreOptions options = StoreOptions::tiny();
-  options.memory_bytes = options.old_version_bytes = 16 << 20;
-  options.min_tail_bytes = options.max_tail_bytes = 4 << 20;
-  Rig rig(1, options);
-  const auto read = [&](PageId page) { return rig.store->read(page, rig.store->newest(), false); };
-  for (PageId page = 1; page <= pages; ++page) {
-    rig.commit(Rig::put(object_id(page, 1), std::string(7000, 'x')));
-  }
-  rig.idle();
-  const Snapshot before = rig.store->newest();
-  for (const Serial serial : {2, 3}) {
-    std::vector<Page> built;
-    for (PageId page = 1; page <= pages; ++page) {
-      std::ignore = read(page);
-      rig.commit(Rig::put(object_id(page, serial), "unfolded"));
-      if (serial == 2) std::ignore = read(page);  // After that, it is known to be in demand.
-      built.push_back(read(page));
-    }
-    for (PageId page = 1; const Page& image : built) ASSERT_TRUE(read(page++).same_as(image));
-  }
-  for (PageId page = 1; page <= pages; ++page) {
-    ASSERT_EQ(rig.store->read(page, before, false).count(), 1);
-  }
-}
-
 TEST(StorePages, ImageThatMovesDuringAReadIsFoundAgain) {
   Rig rig(1, roomy());
   for (PageId page = 0; page <= 200; ++page) rewrite(rig, page);
@@ -913,7 +846,8 @@ TEST(StorePages, FoldingGivesWayOnASaturatedDiskUntilTheBacklogIsNearlyFull) {
   constexpr std::uint64_t limit = 1 << 30;
   // After one batch of log, and with no credit left from before.
   const auto allowed = [&](DiskState disk, double fullness, std::uint64_t compacted) {
-    storage::Backlog backlog({});
+    storage::Reclaimer reclaimer(0);
+    storage::Backlog backlog({}, reclaimer);
     storage::Pacer pacer(options, backlog);
     pacer.note_disk(disk);
     backlog.add({.changes = {{1, 1}}, .weight = static_cast<std::uint64_t>(limit * fullness)});
@@ -931,7 +865,8 @@ TEST(StorePages, FoldingGivesWayOnASaturatedDiskUntilTheBacklogIsNearlyFull) {
 TEST(StorePages, FoldingInAHurryLeavesNoDebt) {
   const StoreOptions options;
   constexpr std::uint64_t limit = 1 << 30;
-  storage::Backlog backlog({});
+  storage::Reclaimer reclaimer(0);
+  storage::Backlog backlog({}, reclaimer);
   storage::Pacer pacer(options, backlog);
   pacer.note_disk(DiskState::slow);
   const auto allowed_after = [&](std::uint64_t new_log, std::uint64_t folded) {

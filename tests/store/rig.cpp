@@ -168,7 +168,12 @@ void Rig::restart(bool power_loss) {
 
 void Rig::verify_page(PageId page, const Snapshot& state) {
   const CommitNumber version = store->version(page, state);
-  const Page image = store->read(page, state, draw(4) == 0);
+  const bool bulk = draw(4) == 0;
+  const Page image = store->read(page, state, bulk);
+  if (const auto live = store->try_read(page, state, bulk)) {
+    EXPECT_TRUE(std::ranges::equal(live->encoded().bytes(), image.encoded().bytes()))
+        << "page " << page << " as of " << state.commit();
+  }
   Objects found;
   for (const Object& object : image.objects()) {
     found[object_id(page, object.serial)].assign(reinterpret_cast<const char*>(object.bytes.data()),

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "store/disk/posix_disk.hpp"
-#include "store/store.hpp"
+#include "store/page_reader.hpp"
 
 namespace strake::test {
 namespace {
@@ -79,6 +79,85 @@ TEST_F(StoreOnDisk, ReadersSeeTheirStateWhileAllElseRuns) {
   Store store(disk, options, 2);
   ASSERT_EQ(store.newest().commit(), commits);
   for (CommitNumber back = 0; back < pages; ++back) verify(store, store.newest(), back);
+}
+
+// Commit `n` writes its number to object `n % serials` of two pages, and brings a counter up to it.
+// There is no room for all the pages, so they are also evicted while they are borrowed.
+TEST_F(StoreOnDisk, BorrowedPagesStayRightWhileTheyAreChangedFoldedAndEvicted) {
+  constexpr Serial serials = 8;
+  constexpr PageId some_pages = 101;
+  const auto page_of_commit = [](CommitNumber commit) { return PageId(1 + commit % some_pages); };
+  StoreOptions options = StoreOptions::tiny();
+  options.memory_bytes = 1 << 20;
+  options.old_version_bytes = 1 << 30;
+  options.max_tail_bytes = options.checkpoint_bytes = 256 << 10;
+  options.batch_bytes = options.group_bytes = options.segment_bytes = 256 << 10;
+  options.receipts_per_file = 500;
+  PosixDisk disk(folder);
+  Store::create(disk, 1, options);
+  Store store(disk, options, 1);
+
+  const auto check_state = [&](const Snapshot& state, CommitNumber back) {
+    const CommitNumber now = state.commit();
+    if (now <= back + serials) return;
+    const auto number_in = [](const PageView& page, Serial serial) {
+      return load<CommitNumber>(page.find(serial).value().bytes.data());
+    };
+    const CommitNumber earlier = now - back;
+    const PageId page = page_of_commit(earlier);
+    for (const PageId id : {PageId{0}, page}) std::ignore = store.read(id, state, false);
+
+    PageReader reader(store, state, false);
+    const auto hot = reader.find(0);
+    const auto cold = reader.find(page);
+    const Bytes redo = store.logged_redo(page, earlier);
+    const bool has_redo = !redo.empty() && earlier > store.folded_through();
+    std::this_thread::yield();
+    for (CommitNumber commit = now; hot && commit + serials > now; --commit) {
+      ASSERT_EQ(number_in(*hot, commit % serials), commit);
+    }
+    if (hot) ASSERT_EQ(number_in(*hot, serials), now);
+    if (cold) ASSERT_EQ(number_in(*cold, earlier % serials), earlier);
+    if (has_redo) ASSERT_EQ(load<CommitNumber>(redo.data() + 8), earlier);
+    if (const auto changed = store.changed_since(0, now - 2, state)) {
+      ASSERT_TRUE(changed->contains(now % serials) && changed->contains((now - 1) % serials));
+    }
+  };
+  const auto until_done = [&](auto step) {
+    return std::jthread([&store, step]() mutable {
+      while (store.newest().commit() < commits) {
+        if (!step()) std::this_thread::sleep_for(std::chrono::microseconds(50));
+      }
+    });
+  };
+  const auto maintain = [&] { return store.maintain(); };
+  const auto read = [&, state = store.newest(), turn = 0]() mutable {
+    if (++turn % 20 == 0) state = store.newest();
+    check_state(turn % 2 == 0 ? state : store.newest(), turn * 7 % some_pages);
+    return false;
+  };
+  const std::array threads{until_done([&] { return store.flush().has_value(); }),
+                           until_done(maintain),
+                           until_done(maintain),
+                           until_done(read),
+                           until_done(read),
+                           until_done(read)};
+  for (CommitNumber commit = 1; commit <= commits; ++commit) {
+    const std::vector<CommitNumber> value(100, commit);
+    const Bytes bytes = std::as_bytes(std::span(value));
+    const auto serial = static_cast<Serial>(commit % serials);
+    RedoBuilder builder;
+    builder.put(object_id(0, serial), Kind::plain, bytes.first(8));
+    if (commit % 16 == 0) {
+      builder.add_to(object_id(0, serials), Adds().with(0, 1).bytes());
+    } else {
+      builder.put(object_id(0, serials), Kind::plain, bytes.first(8));
+    }
+    builder.put(object_id(page_of_commit(commit), serial), Kind::plain, bytes);
+    const Redo redo = builder.finish();
+    while (store.admit({&redo, 1}) != Admission::granted) std::this_thread::yield();
+    store.append_commit({1, 1, 1, commit}, commit, redo);
+  }
 }
 
 TEST_F(StoreOnDisk, SecondServerIsTurnedAway) {

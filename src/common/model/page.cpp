@@ -83,7 +83,7 @@ std::optional<Object> Page::find_in_remnant(Serial wanted) const {
 void Page::warm_around(std::size_t index) const {
   const auto warm_near = [](Bytes bytes, std::size_t offset, std::size_t radius) {
     const Bytes rest = bytes.subspan(offset - std::min(offset, radius));
-    warm(rest.first(std::min(rest.size(), 2 * radius)));
+    strake::warm(rest.first(std::min(rest.size(), 2 * radius)));
   };
   const Bytes objects = image_.bytes().subspan(slot_offset(count_));
   warm_near(image_.bytes(), slot_offset(index), (reach + 4) * sizeof(Slot));

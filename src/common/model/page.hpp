@@ -64,12 +64,8 @@ class Page {
 
   // The index of the first object whose serial is at least `wanted`, or count().
   [[nodiscard]] std::size_t lower_bound(Serial wanted) const {
-    // A page as it was filled has its serials in order from the first, and objects of like sizes.
-    // So the memory misses for the slot and the object can overlap.
     if (const Serial index = dense_index(wanted); index < count_) {
-      const std::size_t likely =
-          slot_offset(count_) + (size() - slot_offset(count_)) / count_ * index;
-      warm(image_.bytes().subspan(likely).first(std::min<std::size_t>(size() - likely, 256)));
+      warm_object(index);
       if (serial(index) == wanted) return index;
     }
     auto [low, span] = guess(wanted) == 0 ? Window{0, count_} : window(wanted);
@@ -88,8 +84,19 @@ class Page {
   }
   [[nodiscard]] bool is_lost(Serial serial) const;
 
+  // Starts the memory misses of find().
+  void warm(Serial wanted) const {
+    if (const Serial index = dense_index(wanted); index < count_) {
+      strake::warm({image_.data() + slot_offset(index) - sizeof(Slot), 2 * sizeof(Slot)});
+      warm_object(index);
+    } else if (guess(wanted) != 0) {
+      warm_around(guess(wanted));
+    } else {
+      warm_slots();
+    }
+  }
   // Starts bringing the slots into the processor's cache.
-  void warm_slots() const { warm({image_.data(), std::min(slot_offset(count_), size())}); }
+  void warm_slots() const { strake::warm({image_.data(), std::min(slot_offset(count_), size())}); }
 
   [[nodiscard]] std::vector<Object> objects() const;
   // Only the objects in `serials`.
@@ -134,6 +141,13 @@ class Page {
   // Where a serial would be if the page's were hashes, as a tree's are. Zero for small serials.
   [[nodiscard]] std::size_t guess(Serial wanted) const {
     return std::uint64_t{wanted} * count_ >> 32;
+  }
+  // A page as it was filled has its serials in order from the first, and objects of like sizes.
+  // So the memory misses for the slot and the object can overlap.
+  void warm_object(std::size_t index) const {
+    const std::size_t likely =
+        slot_offset(count_) + (size() - slot_offset(count_)) / count_ * index;
+    strake::warm(image_.bytes().subspan(likely), 256);
   }
   void warm_around(std::size_t index) const;
   // The slots to search: a few around the guess if those will do, which spares memory misses.

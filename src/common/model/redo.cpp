@@ -4,51 +4,22 @@
 #include <map>
 
 #include "base/codec.hpp"
-#include "model/limits.hpp"
+#include "model/redo_record.hpp"
 
 namespace strake {
 namespace {
 
-enum class Operation : std::uint8_t { put, patch, erase, clear };
+using Operation = RedoRecord::Operation;
 
-constexpr int operation_shift = 30;
-constexpr int kind_shift = 28;
 constexpr std::size_t section_header = 8;
-constexpr std::size_t record_header = 8;
-// In a patch, which has no other use for the field.
-constexpr Kind extending{1};
-constexpr Kind adding{2};
-
-struct Record {
-  Operation operation;
-  std::uint32_t offset;
-  Object object;
-
-  [[nodiscard]] bool extends() const {
-    return operation == Operation::patch && object.kind == extending;
-  }
-  [[nodiscard]] bool adds() const { return operation == Operation::patch && object.kind == adding; }
-};
 
 std::uint32_t describe(Operation operation, Kind kind, std::size_t size) {
-  return static_cast<std::uint32_t>(operation) << operation_shift |
-         static_cast<std::uint32_t>(kind) << kind_shift | static_cast<std::uint32_t>(size);
+  return static_cast<std::uint32_t>(operation) << RedoRecord::operation_shift |
+         static_cast<std::uint32_t>(kind) << RedoRecord::kind_shift |
+         static_cast<std::uint32_t>(size);
 }
 
-Record next_record(Decoder& records) {
-  const auto serial = records.get<Serial>();
-  const auto description = records.get<std::uint32_t>();
-  const auto operation = static_cast<Operation>(description >> operation_shift);
-  const auto kind = static_cast<Kind>(description >> kind_shift & 3);
-  const std::size_t size = description & ((1U << kind_shift) - 1);
-  if (kind > Kind::internal || size > limits::stored_object) {
-    throw Malformed("a redo record has a bad header");
-  }
-  const auto offset = operation == Operation::patch ? records.get<std::uint32_t>() : 0;
-  return {operation, offset, {serial, kind, records.take(size)}};
-}
-
-void note_adds(const Record& record, PageRedo& section) {
+void note_adds(const RedoRecord& record, PageRedo& section) {
   if (!record.adds()) return;
   if (record.offset != 0 || section.clears || !Adds(record.object.bytes).is_well_formed()) {
     throw Malformed("a redo record has bad adds");
@@ -62,8 +33,8 @@ PageRedo PageRedo::parse(PageId page, Bytes records) {
   PageRedo section{.page = page, .records = records};
   if (section.records.empty()) throw Malformed("redo names a page but does not change it");
   std::uint64_t least_serial = 0;
-  for (Decoder rest(records); !rest.done();) {
-    const Record record = next_record(rest);
+  for (Bytes rest = records; !rest.empty();) {
+    const RedoRecord record = RedoRecord::take(rest);
     const auto& [operation, offset, object] = record;
     const bool clears = operation == Operation::clear;
     const bool first = !section.clears && section.objects.empty();
@@ -77,7 +48,7 @@ PageRedo PageRedo::parse(PageId page, Bytes records) {
     section.patches |= !section.clears && operation == Operation::patch;
     section.empties = clears || (section.empties && operation == Operation::erase);
     section.blind = section.clears && (clears || !section.empties);
-    if (!clears || rest.done()) section.objects.add(object.serial);
+    if (!clears || rest.empty()) section.objects.add(object.serial);
     if (operation == Operation::put || record.extends())
       section.growth += Page::footprint(object.bytes.size());
     section.needs_image |=
@@ -99,8 +70,8 @@ class Draft {
     merged_.clear();
     merged_.reserve(objects_.size() + 8);
     auto old = objects_.begin();
-    for (Decoder records(change); !records.done();) {
-      const Record record = next_record(records);
+    for (Bytes records = change; !records.empty();) {
+      const RedoRecord record = RedoRecord::take(records);
       if (record.operation == Operation::clear) old = objects_.end();
       while (old != objects_.end() && old->serial < record.object.serial) merged_.push_back(*old++);
       const bool exists = old != objects_.end() && old->serial == record.object.serial;
@@ -113,28 +84,14 @@ class Draft {
   }
 
  private:
-  Object patched(Object object, const Record& patch) {
-    if (patch.adds()) return summed(object, Adds(patch.object.bytes));
-    const std::size_t end = patch.offset + patch.object.bytes.size();
-    const std::size_t reach = patch.extends() ? limits::stored_object : object.bytes.size();
-    if (patch.offset > object.bytes.size() || end > reach) return object;
-    std::vector<std::byte>& copy = own_copy(object);
-    copy.resize(std::max(object.bytes.size(), end));
-    copy_bytes(patch.object.bytes, copy.data() + patch.offset);
-    return {object.serial, object.kind, copy};
-  }
-
-  Object summed(Object object, Adds adds) {
-    if (!adds.fit(object)) return object;
-    std::vector<std::byte>& copy = own_copy(object);
-    adds.apply(copy.data());
-    return {object.serial, object.kind, copy};
-  }
-
-  std::vector<std::byte>& own_copy(const Object& object) {
+  Object patched(Object object, const RedoRecord& patch) {
+    const auto size = patch.patched_size(object);
+    if (!size) return object;
     std::vector<std::byte>& copy = patched_[object.serial];
     if (copy.data() != object.bytes.data()) copy.assign(object.bytes.begin(), object.bytes.end());
-    return copy;
+    copy.resize(*size);
+    patch.patch(copy.data());
+    return {object.serial, object.kind, copy};
   }
 
   std::vector<Object> objects_;
@@ -146,7 +103,7 @@ class Draft {
 // erased object may still be called lost, until the page is mended.
 constexpr std::size_t most_for_lost_serials = limits::mib;
 
-void account_for(const Record& record, Bytes encoded, Remnant::Loss& loss) {
+void account_for(const RedoRecord& record, Bytes encoded, Remnant::Loss& loss) {
   const Serial serial = record.object.serial;
   const bool patches = record.operation == Operation::patch;
   if (record.operation == Operation::clear || (loss.one_object && !patches)) loss.serials.clear();
@@ -163,8 +120,8 @@ void account_for(const Record& record, Bytes encoded, Remnant::Loss& loss) {
 // Calls `each(record, its bytes)`.
 template <class Each>
 void for_each_record(Bytes records, Each each) {
-  for (Decoder decoder(records); !decoder.done();) {
-    const Record record = next_record(decoder);
+  for (Bytes rest = records; !rest.empty();) {
+    const RedoRecord record = RedoRecord::take(rest);
     const Bytes bytes = record.object.bytes;
     const auto size = static_cast<std::size_t>(bytes.data() + bytes.size() - records.data());
     each(record, records.first(size));
@@ -174,7 +131,7 @@ void for_each_record(Bytes records, Each each) {
 
 Page apply_to_remnant(Remnant left, std::span<const Bytes> changes) {
   for (const Bytes change : changes) {
-    for_each_record(change, [&](const Record& record, Bytes encoded) {
+    for_each_record(change, [&](const RedoRecord& record, Bytes encoded) {
       account_for(record, encoded, left.loss);
     });
   }
@@ -194,7 +151,7 @@ Redo Redo::parse(Buffer bytes) {
     if (!pages.empty() && section.page <= pages.back().page) {
       throw Malformed("redo pages are out of order");
     }
-    if (section.empties) redo.needless_bytes_ += section.records.size() - record_header;
+    if (section.empties) redo.needless_bytes_ += section.records.size() - RedoRecord::header_size;
     pages.push_back(std::move(section));
   }
   redo.bytes_ = std::move(bytes);
@@ -224,12 +181,14 @@ void RedoBuilder::put(ObjectId id, Kind kind, Bytes bytes) {
 
 void RedoBuilder::patch(ObjectId id, std::uint32_t offset, Bytes bytes, bool extends) {
   const std::uint32_t header =
-      describe(Operation::patch, extends ? extending : Kind{}, bytes.size());
+      describe(Operation::patch, extends ? RedoRecord::extending : Kind{}, bytes.size());
   add(id, std::array{serial_of(id), header, offset}, bytes);
 }
 
 void RedoBuilder::add_to(ObjectId id, Bytes adds) {
-  add(id, std::array{serial_of(id), describe(Operation::patch, adding, adds.size()), 0U}, adds);
+  add(id,
+      std::array{serial_of(id), describe(Operation::patch, RedoRecord::adding, adds.size()), 0U},
+      adds);
 }
 
 void RedoBuilder::erase(ObjectId id) {
@@ -261,8 +220,8 @@ Redo RedoBuilder::finish() {
 ObjectSet replaced_by(const PageRedo& redo) {
   if (!redo.patches) return redo.changed();
   ObjectSet serials;
-  for (Decoder records(redo.records); !records.done();) {
-    const Record record = next_record(records);
+  for (Bytes records = redo.records; !records.empty();) {
+    const RedoRecord record = RedoRecord::take(records);
     if (record.operation != Operation::patch) serials.add(record.object.serial);
   }
   return serials;
@@ -270,8 +229,8 @@ ObjectSet replaced_by(const PageRedo& redo) {
 
 void for_each_adds(const PageRedo& redo, const std::function<void(ObjectId, Adds)>& each) {
   if (!redo.adds) return;
-  for (Decoder records(redo.records); !records.done();) {
-    const Record record = next_record(records);
+  for (Bytes records = redo.records; !records.empty();) {
+    const RedoRecord record = RedoRecord::take(records);
     if (record.adds()) each(object_id(redo.page, record.object.serial), Adds(record.object.bytes));
   }
 }
@@ -293,9 +252,9 @@ Page apply_redo(const Page& base, std::span<const Bytes> changes) {
 }
 
 bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget) {
-  for (Decoder decoder(records); !decoder.done(); --budget) {
+  for (Bytes rest = records; !rest.empty(); --budget) {
     if (budget == 0) return false;
-    const Record record = next_record(decoder);
+    const RedoRecord record = RedoRecord::take(rest);
     if (record.operation == Operation::clear) changed = ObjectSet::all();
     changed.add(record.object.serial);
   }
@@ -304,8 +263,8 @@ bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget) {
 
 Bytes first_records(Bytes records, std::size_t size) {
   std::size_t end = 0;
-  for (Decoder decoder(records); !decoder.done() && end < size;) {
-    const Bytes bytes = next_record(decoder).object.bytes;
+  for (Bytes rest = records; !rest.empty() && end < size;) {
+    const Bytes bytes = RedoRecord::take(rest).object.bytes;
     end = bytes.data() + bytes.size() - records.data();
   }
   return records.first(end);
@@ -314,7 +273,7 @@ Bytes first_records(Bytes records, std::size_t size) {
 Page mend(const Remnant& left, const Page& damaged) {
   std::vector<Bytes> changes;
   for_each_record(left.loss.records,
-                  [&](const Record& /*record*/, Bytes encoded) { changes.push_back(encoded); });
+                  [&](const RedoRecord& /*record*/, Bytes encoded) { changes.push_back(encoded); });
   RedoBuilder puts;
   for (const Object& object : left.objects.objects()) {
     puts.put(object_id(0, object.serial), object.kind, object.bytes);

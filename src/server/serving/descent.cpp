@@ -10,14 +10,14 @@ namespace {
 
 struct FoundLeaf {
   PageId page = 0;
-  const Page* image = nullptr;
+  const PageView* image = nullptr;
   tree::LeafHeader header;
 };
 
 std::optional<FoundLeaf> find_leaf(PageSource& source, const protocol::Descent& descent) try {
   PageId page = descent.from;
   for (unsigned level = 0; level < tree::most_levels; ++level) {
-    const Page* image = source.find(page);
+    const PageView* image = source.find(page);
     if (image == nullptr) break;
     if (const auto branch = tree::branch_in(page, image->find(tree::branch_serial))) {
       page = branch->child_for(descent.key);
@@ -38,15 +38,16 @@ struct StoredKey {
   Bytes item;
 };
 
-void list_keys(const Page& page, const tree::Bounds& bounds, std::vector<StoredKey>& keys) {
+void list_keys(const PageView& page, const tree::Bounds& bounds, std::vector<StoredKey>& keys) {
   keys.reserve(keys.size() + page.count());
-  for (std::size_t i = page.lower_bound(tree::first_bucket_serial); i < page.count(); ++i) {
-    for (Bytes rest = page[i].bytes; !rest.empty();) {
+  page.for_each_in(ObjectSet::all(), [&](const Object& bucket) {
+    if (bucket.serial < tree::first_bucket_serial) return;
+    for (Bytes rest = bucket.bytes; !rest.empty();) {
       const std::byte* begin = rest.data();
       const tree::Key key = tree::take<tree::Value>(rest).second;
       if (bounds.covers(key)) keys.push_back({key, {begin, rest.data()}});
     }
-  }
+  });
 }
 
 // Keeps the first `count` in the scan's order, and narrows the bounds to those.
@@ -83,7 +84,7 @@ std::optional<protocol::Excerpt> excerpt_for(PageSource& source,
   std::vector<StoredKey> keys;
   list_keys(*leaf->image, bounds, keys);
   if (donor != 0) {
-    const Page* left = source.find(donor);
+    const PageView* left = source.find(donor);
     if (left == nullptr) return std::nullopt;
     probe<"excerpt of a leaf with a donor">();
     list_keys(*left, bounds, keys);

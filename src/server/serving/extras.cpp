@@ -27,7 +27,7 @@ bool Extras::is_full() const {
 bool Extras::load_from_memory(PageId page) {
   if (pages_.empty()) pages_.reserve(usual_pages);
   if (gave_up_ || is_full() || !pages_.try_emplace(page).second) return false;
-  if (const Page* image = source_.find(page)) {
+  if (const PageView* image = source_.find(page)) {
     keep(page, *image);
     return false;
   }
@@ -49,7 +49,8 @@ void Extras::read(std::span<const PageId> pages) try {
   spent_ = spent_ || !source_.affords_extras();
   if (disk_failed_ || spent_) return;
   ++waits_;
-  for (auto page = pages.begin(); const Page* image : source_.read(pages)) keep(*page++, *image);
+  for (auto page = pages.begin(); const PageView* image : source_.read(pages))
+    keep(*page++, *image);
 } catch (const DiskError&) {
   disk_failed_ = true;  // The whole disk fails, and each further try could take long.
 } catch (const Corrupt&) {
@@ -57,7 +58,7 @@ void Extras::read(std::span<const PageId> pages) try {
   for (const PageId& page : pages) read({&page, 1});
 }
 
-void Extras::keep(PageId page, const Page& image) {
+void Extras::keep(PageId page, const PageView& image) {
   bytes_read_ += image.size();
   if (image.whole()) pages_.at(page).image = &image;
 }
@@ -70,7 +71,7 @@ void Extras::load(std::span<const PageId> pages) {
   if (!on_disk.empty()) load_from_disk(on_disk);
 }
 
-const Page* Extras::image(PageId page) {
+const PageView* Extras::image(PageId page) {
   if (load_from_memory(page)) load_from_disk({&page, 1});
   const Addition* addition = find_in(pages_, page);
   return addition != nullptr ? addition->image : nullptr;

@@ -24,7 +24,7 @@ class Extras {
   // Reads together those that are on disk, so that image() need not read them one by one.
   void load(std::span<const PageId> pages);
   // Null if the page is not to be had, or so many have been read that the reply must go.
-  [[nodiscard]] const Page* image(PageId page);
+  [[nodiscard]] const PageView* image(PageId page);
   [[nodiscard]] bool is_full() const;
   // Whether it has met a page that is needed from the disk, and may not wait for it.
   [[nodiscard]] bool gave_up() const { return gave_up_; }
@@ -39,7 +39,7 @@ class Extras {
 
  private:
   struct Addition {
-    const Page* image = nullptr;
+    const PageView* image = nullptr;
     ObjectSet covers;
   };
 
@@ -47,7 +47,7 @@ class Extras {
   [[nodiscard]] bool load_from_memory(PageId page);
   void load_from_disk(std::span<const PageId> pages);
   void read(std::span<const PageId> pages);
-  void keep(PageId page, const Page& image);
+  void keep(PageId page, const PageView& image);
   void leave_out(PageId page, const ObjectSet& serials);
 
   PageSource& source_;

@@ -30,7 +30,7 @@ template <class Each>
 void take_chunks(Extras& extras, std::span<const PageId> pages, Each each) {
   extras.load(pages);
   for (const PageId page : pages) {
-    const Page* image = extras.image(page);
+    const PageView* image = extras.image(page);
     const auto chunk = image != nullptr ? image->find(chunk_serial) : std::nullopt;
     if (!chunk) continue;
     probe<"chunk sent with its stub">();
@@ -74,7 +74,7 @@ class Follower {
     if (!could_fit(level_)) return false;
     extras_.warm(level_);
     for (const ObjectId id : level_) {
-      const Page* image = extras_.image(page_of(id));
+      const PageView* image = extras_.image(page_of(id));
       const auto object = image != nullptr ? image->find(serial_of(id)) : std::nullopt;
       if (is_users(object) && !afford(id, object)) return false;
     }
@@ -88,7 +88,7 @@ class Follower {
     level_.resize(std::min(level_.size(), most_in_a_level()));
     const bool all = std::ranges::all_of(level_, [&](const ObjectId& id) {
       if ((&id - level_.data()) % loaded_together == 0) load_from(&id);
-      const Page* image = extras_.image(page_of(id));
+      const PageView* image = extras_.image(page_of(id));
       return image == nullptr || afford(id, image->find(serial_of(id)));
     });
     finish_level([&] { return descend; });
@@ -169,7 +169,7 @@ class Follower {
 void guess(Extras& extras) {
   Follower follower(extras, extras.fetch().follow_bytes);
   for (const protocol::PageRequest& request : extras.fetch().pages) {
-    const Page* image = request.objects.empty() ? nullptr : extras.image(request.page);
+    const PageView* image = request.objects.empty() ? nullptr : extras.image(request.page);
     if (image == nullptr) continue;
     image->for_each_in(request.objects,
                        [&](const Object& object) { follower.start_from(request.page, object); });

@@ -21,7 +21,7 @@ struct Item {
   bool upkeep = false;  // Which is done only as far as it is cheap.
   ObjectSet held;       // What the client has, and is still right.
   ObjectSet to_send;
-  const Page* image = nullptr;
+  const PageView* image = nullptr;
 };
 using Items = SmallVector<Item, 32>;
 
@@ -60,10 +60,10 @@ void assess(PageSource& source, bool bulk, Item& item) {
 // Starts loading the objects. A client that will have three quarters of them is given the rest.
 // Gives a size that their encoding has at least.
 std::size_t choose_objects(Item& item) {
-  const Page& image = *item.image;
+  const PageView& image = *item.image;
   if (!image.whole()) item.to_send = ObjectSet::all();
   if (item.to_send.is_all()) {
-    warm(image.encoded().bytes());
+    if (const Page* flat = image.flat()) warm(flat->encoded().bytes());
     return image.size();
   }
   std::size_t count = 0;
@@ -116,7 +116,8 @@ bool find_images(PageSource& source, bool bulk, Items& items) {
     }
   }
   if (on_disk.empty()) return true;
-  for (auto next = waiting.begin(); const Page* image : source.read(source.first_batch(on_disk))) {
+  for (auto next = waiting.begin();
+       const PageView* image : source.read(source.first_batch(on_disk))) {
     Item& item = **next++;
     item.image = image;
     choose_objects(item);
@@ -133,7 +134,7 @@ bool fill(Items& items) {
     if (to_send.empty()) continue;
     if (image != nullptr && room.is_left_for(item)) {
       reply.size = static_cast<std::uint32_t>(image->size());
-      reply.content = to_send.is_all() ? *image : image->select(to_send);
+      reply.content = to_send.is_all() ? image->build() : image->select(to_send);
       reply.covers = std::move(to_send);
       room.take(item, reply.content.size());
     } else if (!upkeep) {

@@ -23,18 +23,24 @@ std::span<const PageId> PageSource::first_batch(std::span<const PageId> pages) {
   return pages.first(count);
 }
 
-const Page* PageSource::keep(Page image) {
+const PageView* PageSource::keep(Page image) {
   kept_bytes_ += image.size();
-  return &kept_.emplace_front(std::move(image));
+  return &views_.emplace_back(kept_.emplace_front(std::move(image)));
 }
 
-const Page* PageSource::find(PageId page) {
+const PageView* PageSource::find(PageId page) {
+  if (reader_) {
+    const auto view = reader_->find(page);
+    if (!view) return nullptr;
+    kept_bytes_ += view->size();
+    return &views_.emplace_back(*view);
+  }
   auto image = store_.try_read(page, state_, bulk_);
   return image ? keep(std::move(*image)) : nullptr;
 }
 
-std::vector<const Page*> PageSource::read(std::span<const PageId> pages) {
-  std::vector<const Page*> images;
+std::vector<const PageView*> PageSource::read(std::span<const PageId> pages) {
+  std::vector<const PageView*> images;
   const auto read = [&] {
     for (Page& image : store_.read(pages, state_, bulk_)) images.push_back(keep(std::move(image)));
   };

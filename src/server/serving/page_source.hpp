@@ -1,10 +1,12 @@
 #pragma once
 #include <forward_list>
 
+#include <boost/container/deque.hpp>
+
 #include "base/containers.hpp"
 #include "model/limits.hpp"
 #include "serving/disk_access.hpp"
-#include "store/store.hpp"
+#include "store/page_reader.hpp"
 
 namespace strake::serving {
 
@@ -17,7 +19,9 @@ class PageSource {
   // With no `disk`, it may not wait. With no `room`, it has only what every reply is afforded.
   PageSource(Store& store, const Snapshot& state, bool bulk, DiskAccess* disk,
              ImageRoom* room = nullptr)
-      : store_(store), state_(state), bulk_(bulk), disk_(disk), room_(room) {}
+      : store_(store), state_(state), bulk_(bulk), disk_(disk), room_(room) {
+    if (!may_wait()) reader_.emplace(store, state, bulk);
+  }
   PageSource(const PageSource&) = delete;
   PageSource& operator=(const PageSource&) = delete;
   ~PageSource() { std::ignore = reserve(0); }
@@ -42,12 +46,12 @@ class PageSource {
     if (pages.size() > 1) store_.warm({pages.data(), pages.size()});
   }
   // Null if it is only on the disk. What is in memory is never a remnant.
-  [[nodiscard]] const Page* find(PageId page);
+  [[nodiscard]] const PageView* find(PageId page);
   [[nodiscard]] std::size_t kept_bytes() const { return kept_bytes_; }
   // The first few, which may be read together.
   [[nodiscard]] std::span<const PageId> first_batch(std::span<const PageId> pages);
   // Only if it may wait. Throws an Error if one cannot be read.
-  [[nodiscard]] std::vector<const Page*> read(std::span<const PageId> pages);
+  [[nodiscard]] std::vector<const PageView*> read(std::span<const PageId> pages);
 
   // These two need no page. What they say holds only if require_unexpired() passes afterwards.
   [[nodiscard]] CommitNumber version(PageId page) const { return store_.version(page, state_); }
@@ -61,15 +65,17 @@ class PageSource {
 
   // Makes that its share of the room, and says whether it fits.
   [[nodiscard]] bool reserve(std::size_t bytes);
-  [[nodiscard]] const Page* keep(Page image);
+  [[nodiscard]] const PageView* keep(Page image);
 
   Store& store_;
   const Snapshot& state_;
   const bool bulk_;
   DiskAccess* const disk_;
   ImageRoom* const room_;
-  std::size_t taken_ = 0;  // Of that.
+  std::size_t taken_ = 0;             // Of that.
+  std::optional<PageReader> reader_;  // One that may wait cannot borrow pages, and owns them.
   std::forward_list<Page> kept_;
+  boost::container::deque<PageView> views_;
   std::size_t kept_bytes_ = 0;
 };
 

@@ -14,7 +14,7 @@ class Seeker {
 
   // Adds what the seek needs of `page`, and gives the page that it goes on to, if any.
   std::optional<PageId> visit(const protocol::Seek& seek, PageId page) try {
-    const Page* image = extras_.image(page);
+    const PageView* image = extras_.image(page);
     if (image == nullptr) return std::nullopt;
     if (const auto branch = tree::branch_in(page, image->find(tree::branch_serial))) {
       if (!take_whole(page, *image)) return std::nullopt;  // A branch has its page to itself.
@@ -26,7 +26,7 @@ class Seeker {
     const bool scans = seek.bucket == tree::header_serial;
     if (scans || (seek.whole_leaf && page != seek.from)) take_whole(page, *image);
     const PageId donor = tree::donor_in(image->find(tree::header_serial));
-    if (const Page* left = donor != 0 ? extras_.image(donor) : nullptr) {
+    if (const PageView* left = donor != 0 ? extras_.image(donor) : nullptr) {
       scans ? take_whole(donor, *left) : take(donor, *left, seek.bucket);
     }
     return std::nullopt;
@@ -41,7 +41,7 @@ class Seeker {
     return true;
   }
 
-  bool take(PageId page, const Page& image, Serial serial) {
+  bool take(PageId page, const PageView& image, Serial serial) {
     if (extras_.has(object_id(page, serial))) return true;
     const auto object = image.find(serial);
     if (!spend(Page::footprint(object ? object->bytes.size() : 0))) return false;
@@ -49,7 +49,7 @@ class Seeker {
     return true;
   }
 
-  bool take_whole(PageId page, const Page& image) {
+  bool take_whole(PageId page, const PageView& image) {
     if (extras_.has(object_id(page, tree::branch_serial))) return true;
     if (!spend(image.size())) return false;
     extras_.add_whole(page);

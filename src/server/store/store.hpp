@@ -18,6 +18,7 @@
 #include "store/disk_state.hpp"
 #include "store/options.hpp"
 #include "store/page_checks.hpp"
+#include "store/reclaimer.hpp"
 
 namespace strake {
 
@@ -59,6 +60,10 @@ class Snapshot {
   CommitNumber commit_ = 0;
   std::shared_ptr<Pin> pin_;
 };
+
+// While one lives, the store frees no memory that it has lent. Keep it briefly, and never while
+// waiting for the disk, a client or a commit.
+using ReadGuard = storage::Reclaimer::Guard;
 
 struct OpenRevision {
   std::uint32_t id = 0;
@@ -253,6 +258,11 @@ class Store {
                                                        const Snapshot& state) const;
   // Starts bringing the pages into the processor's cache, so that their memory misses overlap.
   void warm(std::span<const PageId> pages) const;
+  [[nodiscard]] ReadGuard guard() const;
+  // What an indexed commit logged for the page, in the store's memory. Empty once it is folded. The
+  // bytes may be used under any guard that has found folded_through() to be before `commit`.
+  [[nodiscard]] Bytes logged_redo(PageId page, CommitNumber commit) const;
+  [[nodiscard]] CommitNumber folded_through() const;
   // Sets each of `records` to what one of `commits` logged for the page, if that is still in
   // memory.
   void find_redo(PageId page, std::span<const CommitNumber> commits,
@@ -262,7 +272,7 @@ class Store {
   [[nodiscard]] std::optional<std::size_t> page_size(PageId page) const;
   // From any thread. A page that was never written is empty. A `bulk` read leaves the cache as it
   // is. A damaged page is not whole(). All throw Corrupt or SnapshotExpired; try_read gives nothing
-  // where read would wait.
+  // where read would wait. PageReader is faster, since it need build no image.
   [[nodiscard]] std::vector<Page> read(std::span<const PageId> pages, const Snapshot& state,
                                        bool bulk);
   // How many of the pages, from the first, take about `bytes` to read. At least one. No I/O.
@@ -293,6 +303,7 @@ class Store {
   [[nodiscard]] StoreStatus status() const;
 
  private:
+  friend class PageReader;
   struct State;
   std::unique_ptr<State> state_;
 };

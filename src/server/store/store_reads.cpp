@@ -1,3 +1,4 @@
+#include "store/page_reader.hpp"
 #include "store/store_state.hpp"
 
 namespace strake {
@@ -35,7 +36,22 @@ std::optional<ObjectSet> Store::changed_since(PageId page, CommitNumber since,
   return state_->contents.index.changed_between(page, since, state.commit());
 }
 
-void Store::warm(std::span<const PageId> pages) const { state_->contents.index.warm_newest(pages); }
+void Store::warm(std::span<const PageId> pages) const { state_->contents.index.warm_live(pages); }
+
+ReadGuard Store::guard() const { return ReadGuard(state_->contents.reclaimer); }
+
+Bytes Store::logged_redo(PageId page, CommitNumber commit) const {
+  return state_->contents.index.logged_redo(page, commit);
+}
+
+CommitNumber Store::folded_through() const { return state_->contents.backlog.cleaned_commit(); }
+
+std::optional<PageView> PageReader::find(PageId page) {
+  const auto newest_built = built_.begin();
+  auto view = store_.state_->contents.builder.view(page, state_, bulk_, built_);
+  if (built_.begin() != newest_built) built_bytes_ += built_.front().size();
+  return view;
+}
 
 void Store::find_redo(PageId page, std::span<const CommitNumber> commits,
                       std::span<Buffer> records) const {

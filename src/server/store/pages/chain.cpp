@@ -35,15 +35,11 @@ Version* Chain::exactly(CommitNumber commit) {
   return version != nullptr && version->commit == commit ? version : nullptr;
 }
 
-ImageCache::Tier Chain::tier_of(const Version& version) const {
-  using enum ImageCache::Tier;
-  const std::size_t index = index_of(version);
-  if (index < base_) return version.stored() ? old : derived;
-  if (index > base_) {
-    return version.in_demand || (index - base_) % milestone_interval == 0 ? current : derived;
+Version* Chain::newest_image() {
+  for (std::size_t index = versions_.size(); index-- > base_;) {
+    if (versions_[index].cached) return &versions_[index];
   }
-  const auto stands_in = [](const Version& later) { return later.in_demand && later.cached; };
-  return std::ranges::any_of(unfolded(), stands_in) ? derived : current;
+  return nullptr;
 }
 
 Recipe Chain::recipe(PageId id, const Version& version, Use use) const {
@@ -59,12 +55,8 @@ Recipe Chain::recipe(PageId id, const Version& version, Use use) const {
   } else {
     recipe.source = {id, start->commit, start->location};
   }
-  const bool start_in_demand = start->in_demand;
   recipe.changes.reserve(&version - start);
   while (start != &version) recipe.changes.push_back((++start)->change);
-  if (use == Use::yes || (use == Use::if_in_memory && recipe.in_memory())) {
-    recipe.in_demand = std::exchange(version.used, true) || start_in_demand;
-  }
   return recipe;
 }
 
@@ -109,7 +101,7 @@ std::vector<CommitNumber> Chain::to_store_before(CommitNumber commit, const Snap
 
 bool Chain::append(CommitNumber commit, Change change, std::size_t growth) {
   check(commit > newest().commit, "a page's versions ascend");
-  if (base().cached) base().cached->touch();  // The cleaner will want it.
+  if (!live.page && base().cached) base().cached->touch();  // The cleaner will want it.
   versions_.push_back({.commit = commit, .change = std::move(change)});
   const std::uint64_t before = std::exchange(growth_, growth_ + growth + 1);
   return (index_of(newest()) - base_) % milestone_interval == 0 ||
@@ -122,29 +114,15 @@ void Chain::note_size(CommitNumber commit, std::size_t size) {
   growth_ = 0;
 }
 
-bool Chain::leads_images(const Version& version) const {
-  const auto cached = [](const Version& later) { return later.cached != nullptr; };
-  return index_of(version) > base_ &&
-         std::ranges::none_of(std::span(versions_).subspan(index_of(version) + 1), cached);
-}
-
-void Chain::retire_images_before(const Version& version) {
+bool Chain::cache(Version& version, ImageCache& cache, PageId id, const Page& page) {
   using enum ImageCache::Tier;
-  const auto& of_base = base().cached;
-  if (version.in_demand && index_of(version) > base_ && of_base && of_base->tier() == current) {
-    of_base->move_to(derived);
-  }
-  for (std::size_t index = index_of(version); index > base_ + 1;) {
-    Version& earlier = versions_[--index];
-    if (!earlier.cached) continue;
-    const bool replaced = earlier.in_demand && version.cached->tier() == current &&
-                          (index - base_) % milestone_interval != 0;
-    if (!replaced && earlier.cached->tier() != derived) return;
-    // Without the base's image, views that have just begun would have to go to the disk.
-    of_base ? earlier.cached.reset() : earlier.cached->move_to(derived);
-    earlier.in_demand = false;
-    return;
-  }
+  const bool is_old = index_of(version) < base_;
+  Version* const former = is_old ? nullptr : newest_image();
+  const bool leads = !is_old && (former == nullptr || former < &version);
+  if (leads && former != nullptr) former->cached->move_to(derived);
+  const auto tier = leads ? current : is_old && version.stored() ? old : derived;
+  version.cached = std::make_unique<ImageCache::Entry>(cache, tier, id, version.commit, page);
+  return leads;
 }
 
 Location Chain::store(Version& version, Location location) {
@@ -156,7 +134,6 @@ Location Chain::store(Version& version, Location location) {
       cached->move_to(ImageCache::Tier::old);
     }
   }
-  if (version.cached) version.cached->move_to(tier_of(version));
   return former;
 }
 

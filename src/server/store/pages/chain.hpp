@@ -25,15 +25,14 @@ struct Recipe {
   ImageAddress source;
   std::vector<Change> changes;  // To apply to it, oldest first.
   bool stored = false;          // Whether this very version is in the page file.
-  bool in_demand = false;       // Whether readers are likely to come back for it.
 
   [[nodiscard]] bool in_memory() const {
     return start && std::ranges::none_of(changes, &Change::only_in_log);
   }
 };
 
-// Whether asking for a recipe counts as a use of the version, and of its cached start.
-enum class Use : std::uint8_t { no, if_in_memory, yes };
+// Whether asking for a recipe counts as a use of its cached start.
+enum class Use : std::uint8_t { no, yes };
 
 struct Version {
   static constexpr CommitNumber nobody = std::numeric_limits<CommitNumber>::max();
@@ -43,9 +42,7 @@ struct Version {
   Location location;  // If it is stored.
   std::unique_ptr<ImageCache::Entry> cached;
   CommitNumber keeper = nobody;  // The snapshot whose end will have this version looked at again.
-  mutable bool used = false;
-  bool in_demand = false;  // Readers came back for it, so its image is kept in place of the base's.
-  bool kept = false;       // KeptImages has this image too, and owns its space.
+  bool kept = false;             // KeptImages has this image too, and owns its space.
 
   [[nodiscard]] bool stored() const { return change.place.size == 0; }
   [[nodiscard]] Location own_location() const { return kept ? Location() : location; }
@@ -64,9 +61,10 @@ struct SpaceUse {
 // 1. The base is the newest stored version, and the one that the page table names.
 // 2. The first version is stored, and one that is not directly follows its predecessor.
 // 3. After prune(), each old version is seen by a snapshot, or needed to build one that is.
+// 4. A live page rests on the newest cached image, which is no older than the base.
 class Chain {
  public:
-  // Every so many unfolded versions, one is worth keeping built.
+  // Every so many unfolded versions, a page that is not live is worth building.
   static constexpr std::size_t milestone_interval = 32;
   // A snapshot's version is stored rather than left further than this from a stored one. Each
   // change in between may take a read of the log.
@@ -106,7 +104,8 @@ class Chain {
   // The version that the state at `commit` sees, or null if that has been dropped.
   [[nodiscard]] Version* as_of(CommitNumber commit);
   [[nodiscard]] Version* exactly(CommitNumber commit);
-  [[nodiscard]] ImageCache::Tier tier_of(const Version& version) const;
+  // The newest version from the base on that is cached, or null.
+  [[nodiscard]] Version* newest_image();
   [[nodiscard]] Recipe recipe(PageId id, const Version& version, Use use) const;
   // The serials that the commits in that span changed. Nothing if some of those have been folded,
   // or they are too many to go through.
@@ -122,10 +121,9 @@ class Chain {
   // Says whether the new version should be built at once, as a milestone or to measure it.
   bool append(CommitNumber commit, Change change, std::size_t growth);
   void note_size(CommitNumber commit, std::size_t size);
-  // Whether the version is unfolded, and no later one has an image.
-  [[nodiscard]] bool leads_images(const Version& version) const;
-  // For a version that has just been cached: the image that it was built from is spent.
-  void retire_images_before(const Version& version);
+  // Gives the version its image, which takes the rank of an earlier one. Says whether it is the
+  // newest image.
+  bool cache(Version& version, ImageCache& cache, PageId id, const Page& page);
   // Records where a version is now stored. Returns where it was before.
   Location store(Version& version, Location location);
   // Has the redo of the old versions after `commit` let go of the log in memory. It is copied, or
@@ -140,6 +138,13 @@ class Chain {
   void put_back(Version version);
   // For an old version that was kept: the chain owns its space again.
   void take_over(Version& version);
+
+  // LivePages keeps these.
+  struct Live {
+    LivePage::Owned page;
+    ImageCache::Entry* image = nullptr;
+  };
+  Live live;
 
  private:
   [[nodiscard]] std::size_t index_of(const Version& version) const {

@@ -7,7 +7,7 @@
 
 #include "model/page.hpp"
 #include "store/disk/frame.hpp"
-#include "store/pages/newest_images.hpp"
+#include "store/pages/live_page.hpp"
 
 namespace strake::storage {
 
@@ -24,7 +24,7 @@ class ImageCache {
   // In the order of eviction.
   enum class Tier : std::uint8_t {
     old,      // Only snapshots can see it.
-    current,  // A page's main image, or a milestone that spares readers most of its redo.
+    current,  // A page's newest image.
     derived,  // Any other of a page. Beyond a small allowance it has only spare room.
   };
 
@@ -36,21 +36,24 @@ class ImageCache {
     }
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
-    ~Entry() {
-      if (listed_in_ != nullptr) listed_in_->unlist(id_, commit_);
-      unlink();
-    }
+    ~Entry() { unlink(); }
 
     [[nodiscard]] PageId id() const { return id_; }
     [[nodiscard]] CommitNumber commit() const { return commit_; }
     [[nodiscard]] const Page& page() const { return page_; }
     [[nodiscard]] Tier tier() const { return tier_; }
     void touch() { touched_ = true; }
-    void list_in(NewestImages& newest) {
-      newest.list(id_, commit_, page_);
-      listed_in_ = &newest;
+    // Says which live page rests on this image, if any, or that its size has changed.
+    void lend_to(const LivePage* live) {
+      const auto bytes = static_cast<std::uint32_t>(live != nullptr ? live->memory_bytes() : 0);
+      const std::uint64_t growth = std::uint64_t{bytes} - std::exchange(live_bytes_, bytes);
+      cache_.queue(tier_).bytes += growth;
+      cache_.live_bytes_ += growth;
+      touched_ = take_touch();
+      live_ = live;
     }
     void move_to(Tier tier) {
+      if (tier == tier_) return;
       unlink();
       tier_ = tier;
       link();
@@ -62,23 +65,27 @@ class ImageCache {
     static constexpr std::size_t overhead = 320;
 
     [[nodiscard]] bool take_touch() {
-      const bool there = listed_in_ != nullptr && listed_in_->take_touch(id_, commit_);
+      const bool there = live_ != nullptr && live_->take_touch();
       return std::exchange(touched_, false) || there;
+    }
+    [[nodiscard]] std::uint64_t bytes() const {
+      return overhead + allocated_size(page_.size()) + live_bytes_;
     }
     void link() {
       cache_.queue(tier_).entries.push_back(*this);
-      cache_.queue(tier_).bytes += overhead + allocated_size(page_.size());
+      cache_.queue(tier_).bytes += bytes();
     }
     void unlink() {
       cache_.queue(tier_).entries.erase(cache_.queue(tier_).entries.iterator_to(*this));
-      cache_.queue(tier_).bytes -= overhead + allocated_size(page_.size());
+      cache_.queue(tier_).bytes -= bytes();
     }
 
     ImageCache& cache_;
-    NewestImages* listed_in_ = nullptr;
+    const LivePage* live_ = nullptr;
     Page page_;
     CommitNumber commit_;
     PageId id_;
+    std::uint32_t live_bytes_ = 0;
     Tier tier_;
     bool touched_ = false;
   };
@@ -90,6 +97,9 @@ class ImageCache {
   [[nodiscard]] std::uint64_t bytes_in(Tier tier) const {
     return queues_[static_cast<std::size_t>(tier)].bytes;
   }
+
+  // The part of those that live pages take.
+  [[nodiscard]] std::uint64_t live_bytes() const { return live_bytes_; }
 
   // The entry to drop next, while the cache is over `allowance`.
   [[nodiscard]] Entry* victim(std::uint64_t allowance) {
@@ -121,6 +131,7 @@ class ImageCache {
   }
 
   std::array<Queue, 3> queues_;
+  std::uint64_t live_bytes_ = 0;
 };
 
 }  // namespace strake::storage

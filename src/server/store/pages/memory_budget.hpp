@@ -22,10 +22,12 @@ class MemoryBudget {
     foreign_ = foreign > foreign_ + total_ / 32 ? foreign : (3 * foreign_ + foreign) / 4;
     holes_ = heap.holes;
   }
-  void note_database(std::uint64_t table_bytes, std::uint64_t page_bytes, std::uint64_t old_bytes) {
+  // `live_bytes` is what live pages take beside their images.
+  void note_database(std::uint64_t table_bytes, std::uint64_t page_bytes, std::uint64_t live_bytes,
+                     std::uint64_t old_bytes) {
     table_ = table_bytes;
     // With the allocator's rounding, the index, and images derived for readers.
-    pages_ = page_bytes + page_bytes / 8;
+    pages_ = page_bytes + page_bytes / 8 + live_bytes;
     old_ = old_bytes;
   }
 

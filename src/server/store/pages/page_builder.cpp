@@ -58,7 +58,7 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
     }
     recipe.start = for_a_reader(std::move(*recipe.start), untried.contains(recipe.id));
     const PageVersion version{recipe.id, recipe.commit};
-    const auto rescued = rescue(version, pages.emplace_back(serve(std::move(recipe))));
+    const auto rescued = rescue(version, pages.emplace_back(cook(recipe).page));
     if (rescued == PageCopy::Result::replaced) report_expiry();
     if (rescued == PageCopy::Result::not_yet) {
       throw DiskError("a page is damaged here, and no other member has sent it yet; try again");
@@ -88,14 +88,28 @@ PageCopy::Result PageBuilder::rescue(const PageVersion& version, Page& page) {
 }
 
 std::optional<Page> PageBuilder::try_read(PageId id, const Snapshot& state, bool bulk) {
-  const Use use = bulk ? Use::no : Use::if_in_memory;
+  const Reclaimer::Guard guard(index_.reclaimer());
+  std::forward_list<Page> built;
+  const auto found = view(id, state, bulk, built);
+  return found ? std::optional(found->build()) : std::nullopt;
+}
+
+std::optional<PageView> PageBuilder::view(PageId id, const Snapshot& state, bool bulk,
+                                          std::forward_list<Page>& built) {
   if (state.expired()) report_expiry();
-  if (auto page = index_.find_newest(id, state.commit(), use)) {
-    probe<"newest image found with no mutex">();
-    return page;
+  const LivePage* live = index_.find_live(id);
+  if (live == nullptr && !bulk) live = index_.make_live(id);
+  if (live != nullptr) {
+    if (!bulk) live->note_read();
+    if (auto found = live->view(state.commit())) return found;
+    probe<"state older than its live page">();
   }
-  Recipe recipe = recipe_in(state, id, use);
-  return recipe.in_memory() ? std::optional(serve(std::move(recipe))) : std::nullopt;
+  const Recipe recipe = recipe_in(state, id, bulk ? Use::no : Use::yes);
+  if (!recipe.in_memory()) return std::nullopt;
+  Image image = cook(recipe);
+  // Then the page can be live, or else the next reader of this version need not build it.
+  if (!bulk && !recipe.changes.empty()) index_.remember(image);
+  return PageView(built.emplace_front(std::move(image.page)));
 }
 
 Recipe PageBuilder::recipe_in(const Snapshot& state, PageId id, Use use) {
@@ -104,14 +118,6 @@ Recipe PageBuilder::recipe_in(const Snapshot& state, PageId id, Use use) {
   if (state.expired()) report_expiry();
   check(recipe.has_value(), "a live snapshot's versions are kept");
   return std::move(*recipe);
-}
-
-Page PageBuilder::serve(Recipe recipe) {
-  if (recipe.changes.empty()) return std::move(*recipe.start);
-  Image image = cook(recipe);
-  // Most versions are read once or never.
-  if (recipe.in_demand) index_.remember_for_readers(image);
-  return std::move(image.page);
 }
 
 void PageBuilder::fetch_starts(std::span<Recipe> recipes, bool for_reader, Retry retry,

@@ -1,4 +1,6 @@
 #pragma once
+#include <forward_list>
+
 #include "store/pages/page_index.hpp"
 #include "store/pages/page_version.hpp"
 #include "store/pages/read_orders.hpp"
@@ -33,6 +35,9 @@ class PageBuilder {
   [[nodiscard]] std::size_t fitting(std::span<const PageId> ids, const Snapshot& state,
                                     std::size_t bytes);
   [[nodiscard]] std::optional<Page> try_read(PageId id, const Snapshot& state, bool bulk);
+  // As in PageReader, for a caller that holds a guard. An image that is not live goes into `built`.
+  [[nodiscard]] std::optional<PageView> view(PageId id, const Snapshot& state, bool bulk,
+                                             std::forward_list<Page>& built);
   // Leaves out the versions that have been dropped meanwhile, or folded past and left in the log.
   [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes, Retry retry = Retry::yes);
   // For a remnant that build() has given. Throws DiskError if the whole disk fails.
@@ -61,7 +66,6 @@ class PageBuilder {
  private:
   bool check_stored(std::span<const ImageAddress> addresses);
   [[nodiscard]] Recipe recipe_in(const Snapshot& state, PageId id, Use use);
-  [[nodiscard]] Page serve(Recipe recipe);
   // Makes the page whole, if it is not and can be.
   [[nodiscard]] PageCopy::Result rescue(const PageVersion& version, Page& page);
   // Tries, in one batch, to read the starts that the recipes lack.

@@ -62,6 +62,7 @@ class PageIndex::Access {
     if (cache_grew_) index_.trim(shard_);
 
     lock_.unlock();
+    index_.reclaimer_.collect_if_due();
     for (const std::uint64_t place : unkept_) index_.slabs_.release(Location(place));
     for (const Version& version : dropped_) {
       index_.slabs_.release(version.own_location());
@@ -71,13 +72,42 @@ class PageIndex::Access {
 
   [[nodiscard]] Chain& chain() const { return chain_->second; }
 
-  void cache(Version& version, const Image& image) {
+  // While a stalled reader keeps evicted images in memory, no others may take their room.
+  void cache(Version& version, const Page& page) {
     shard_.mutex.assume_held();
-    if (version.cached || !image.page.whole() || version.commit == 0) return;
-    version.cached = std::make_unique<ImageCache::Entry>(shard_.cache, chain().tier_of(version),
-                                                         id_, version.commit, image.page);
-    chain().retire_images_before(version);
+    if (version.cached || !page.whole() || index_.reclaimer_.overdue_bytes() > 0) return;
+    if (chain().cache(version, shard_.cache, id_, page)) index_.live_.rebase(chain(), version);
     cache_grew_ = true;
+  }
+
+  // Has a live page follow the version that has just been appended.
+  void advance_live() {
+    LivePages& live = index_.live_;
+    const LivePage* former = chain().live.page.get();
+    const std::size_t memory = former->memory_bytes();
+    live.advance(chain());
+    const LivePage* page = chain().live.page.get();
+    if (page == nullptr) return;
+    cache_grew_ = page->memory_bytes() != memory;
+    const auto commit = page->wanted_image();
+    if (!commit) return;
+    Version& version = *chain().exactly(*commit);
+    if (page->was_read()) cache(version, page->view(*commit)->build());
+    live.rebase(chain(), version);
+  }
+
+  [[nodiscard]] const LivePage* make_live() {
+    if (chain().live.page) {
+      index_.live_.list(chain());
+      return chain().live.page.get();
+    }
+    if (!chain().in_memory()) return nullptr;
+    // A page that began empty has no image, and needs one to be counted and evicted with.
+    if (chain().newest_image() == nullptr) cache(*chain().exactly(chain().base().commit), Page());
+    Version* image = chain().newest_image();
+    if (image == nullptr || !index_.live_.revive(id_, chain(), *image)) return nullptr;
+    cache_grew_ = true;
+    return chain().live.page.get();
   }
 
   void prune() {
@@ -217,12 +247,14 @@ class PageIndex::Access {
   bool cache_grew_ = false;
 };
 
-PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log)
+PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log,
+                     Reclaimer& reclaimer)
     : budget_(memory_bytes),
       snapshots_(snapshots),
       slabs_(slabs),
       log_(log),
-      newest_(memory_bytes) {}
+      reclaimer_(reclaimer),
+      live_(memory_bytes, reclaimer) {}
 
 void PageIndex::warm(std::span<const PageId> ids) {
   constexpr std::size_t most_at_once = 16;
@@ -235,7 +267,11 @@ void PageIndex::warm(std::span<const PageId> ids) {
     }
     for (const Chain* chain : chains) chain->warm();
     for (const Chain* chain : chains) {
-      if (const auto& entry = chain->base().cached) warm_one(*entry);
+      if (chain->live.page) {
+        warm_one(*chain->live.page);
+      } else if (const auto& entry = chain->base().cached) {
+        warm_one(*entry);
+      }
     }
   }
 }
@@ -243,7 +279,10 @@ void PageIndex::warm(std::span<const PageId> ids) {
 bool PageIndex::append(PageId id, CommitNumber commit, Change change, std::size_t growth) {
   if (commit <= head(id).newest) return false;
   revisions_.note_change(id, head(id).newest, commit, left_by_change(id));
-  return Access(*this, id).chain().append(commit, std::move(change), growth);
+  Access access(*this, id);
+  const bool build = access.chain().append(commit, std::move(change), growth);
+  if (access.chain().live.page) access.advance_live();
+  return build && !access.chain().live.page;
 }
 
 std::uint64_t PageIndex::left_by_change(PageId id) const {
@@ -276,11 +315,25 @@ std::optional<ObjectSet> PageIndex::changed_between(PageId id, CommitNumber afte
                                                     CommitNumber through) {
   const auto known = head(id);
   if (known.newest <= after) return ObjectSet();
+  const Reclaimer::Guard guard(reclaimer_);
+  if (const LivePage* live = find_live(id)) {
+    auto changed = live->changed_between(after, through);
+    if (changed || after < live->folded()) return changed;
+  }
   if (!known.dirty) return std::nullopt;
   Shard& shard = shard_of(id);
   const MutexLock lock(shard.mutex);
   const Chain* chain = find_in(shard.chains, id);
   return chain != nullptr ? chain->changed_between(after, through) : std::nullopt;
+}
+
+Bytes PageIndex::logged_redo(PageId id, CommitNumber commit) {
+  Shard& shard = shard_of(id);
+  const MutexLock lock(shard.mutex);
+  Chain* chain = find_in(shard.chains, id);
+  if (chain == nullptr || commit <= chain->base().commit) return {};
+  const Version* version = chain->exactly(commit);
+  return version != nullptr ? version->change.redo.bytes() : Bytes();
 }
 
 void PageIndex::find_redo(PageId id, std::span<const CommitNumber> commits,
@@ -308,18 +361,16 @@ std::optional<std::uint64_t> PageIndex::measured_size(PageId id) {
   return access.chain().measured() ? std::optional(access.chain().size_bound()) : std::nullopt;
 }
 
-std::optional<Page> PageIndex::find_newest(PageId id, CommitNumber as_of, Use use) {
-  newest_.warm_place(id);
-  const CommitNumber newest = head(id).newest;
-  return newest <= as_of ? newest_.find(id, newest, use != Use::no) : std::nullopt;
+const LivePage* PageIndex::make_live(PageId id) {
+  return head(id).newest == 0 ? nullptr : Access(*this, id).make_live();
 }
 
-void PageIndex::warm_newest(std::span<const PageId> ids) const {
+void PageIndex::warm_live(std::span<const PageId> ids) const {
   for (const PageId id : ids) {
-    newest_.warm_place(id);
+    live_.table().warm_place(id);
     table_.warm_head(id);
   }
-  for (const PageId id : ids) newest_.warm_image(id);
+  for (const PageId id : ids) live_.table().warm_page(id);
 }
 
 std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) {
@@ -328,9 +379,6 @@ std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) 
   const auto from = [&](Chain& chain) {
     if (const auto kept = kept_instead_of(chain, id, as_of)) return std::optional(recipe_of(*kept));
     const Version* version = chain.as_of(as_of);
-    if (use != Use::no && version == &chain.newest() && version->cached) {
-      version->cached->list_in(newest_);
-    }
     return version ? std::optional(chain.recipe(id, *version, use)) : std::nullopt;
   };
   if (as_of < head(id).newest && shard.packed_versions.has(id)) {
@@ -403,18 +451,8 @@ KeptVersion PageIndex::keep_newest(PageId id) {
 void PageIndex::remember(const Image& image) {
   Access access(*this, image.id);
   access.chain().note_size(image.commit, image.page.size());
-  if (Version* version = access.chain().exactly(image.commit)) access.cache(*version, image);
-}
-
-void PageIndex::remember_for_readers(const Image& image) {
-  Access access(*this, image.id);
-  Chain& chain = access.chain();
-  chain.note_size(image.commit, image.page.size());
-  Version* version = chain.exactly(image.commit);
-  if (version == nullptr) return;
-  if (!version->cached) version->in_demand = chain.leads_images(*version);
-  access.cache(*version, image);
-  if (version == &chain.newest() && version->cached) version->cached->list_in(newest_);
+  Version* version = image.commit != 0 ? access.chain().exactly(image.commit) : nullptr;
+  if (version != nullptr) access.cache(*version, image.page);
 }
 
 bool PageIndex::place(const Image& image, Location location, bool cache, std::uint64_t mends,
@@ -440,7 +478,8 @@ bool PageIndex::place(const Image& image, Location location, bool cache, std::ui
         access.publish_base();
         if (image.page.whole()) damage_.mend(image.id, image.commit);
       }
-      if (cache) access.cache(*version, image);
+      if (cache) access.cache(*version, image.page);
+      live_.rebase(chain, *version);  // Its edits point into the redo that has just been folded.
       access.prune();
       const bool has_room = old_memory_ < budget_.for_old_redo();
       chain.detach(former_base, has_room ? nullptr : &log_);
@@ -479,10 +518,12 @@ std::int64_t PageIndex::shards_in_use() const {
 }
 
 void PageIndex::trim(Shard& shard) {
+  if (reclaimer_.overdue_bytes() > 0) return;  // It would free nothing.
   const std::int64_t share = static_cast<std::int64_t>(cache_allowance()) / shards_in_use();
   const std::uint64_t allowance = std::max(share + shard.extra_allowance, share / 4);
   while (const ImageCache::Entry* victim = shard.cache.victim(allowance)) {
     const auto chain = shard.chains.find(victim->id());
+    if (victim == chain->second.live.image) live_.drop(chain->second);
     chain->second.exactly(victim->commit())->cached.reset();
     if (chain->second.idle()) shard.chains.erase(chain);
   }
@@ -490,16 +531,20 @@ void PageIndex::trim(Shard& shard) {
 
 void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::uint64_t backlog_limit,
                                std::optional<HeapUse> heap) {
+  reclaimer_.collect();
   backlog_room_ = std::max(backlog_bytes, backlog_limit);
   std::array<std::int64_t, shard_count> current{};
   std::uint64_t counted = table_bytes() + backlog_bytes + old_memory_;
+  std::uint64_t live_bytes = 0;
   for (std::size_t i = 0; i < shard_count; ++i) {
     const MutexLock lock(shards_[i].mutex);
     counted += shards_[i].cache.bytes();
+    live_bytes += shards_[i].cache.live_bytes();
     current[i] = static_cast<std::int64_t>(shards_[i].cache.bytes_in(ImageCache::Tier::current));
   }
   if (heap) budget_.note_heap(*heap, counted);
-  budget_.note_database(table_bytes(), excess(slabs_.usage().live, old_disk_), old_memory_);
+  budget_.note_database(table_bytes(), excess(slabs_.usage().live, old_disk_), live_bytes,
+                        old_memory_);
 
   // A shard with more than its share of the pages keeps them while all fit. Otherwise the shares
   // drift back to equal.

@@ -6,6 +6,7 @@
 #include "store/pages/chain.hpp"
 #include "store/pages/damage.hpp"
 #include "store/pages/kept_images.hpp"
+#include "store/pages/live_pages.hpp"
 #include "store/pages/memory_budget.hpp"
 #include "store/pages/packed_versions.hpp"
 #include "store/pages/page_table.hpp"
@@ -27,7 +28,8 @@ struct PageRow {
 // versions or a cached image. No I/O. Thread-safe, but only one thread may append.
 class PageIndex {
  public:
-  PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log);
+  PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log,
+            Reclaimer& reclaimer);
 
   // Starts bringing what it knows of these pages into the processor's cache. That lies behind four
   // memory misses each, and here those of neighbouring pages overlap.
@@ -43,16 +45,19 @@ class PageIndex {
   [[nodiscard]] std::optional<ObjectSet> changed_between(PageId id, CommitNumber after,
                                                          CommitNumber through);
   // As in Store.
+  [[nodiscard]] Bytes logged_redo(PageId id, CommitNumber commit);
   void find_redo(PageId id, std::span<const CommitNumber> commits, std::span<Buffer> records);
   [[nodiscard]] CommitNumber base_commit(PageId id);
   [[nodiscard]] ImageAddress base_address(PageId id);
   // The newest image's size, if no redo has come since that was last built.
   [[nodiscard]] std::optional<std::uint64_t> measured_size(PageId id);
-  // The page's newest version, if that is no later than `as_of`, is cached, and has had a recipe
-  // made for a use. It takes no mutex.
-  [[nodiscard]] std::optional<Page> find_newest(PageId id, CommitNumber as_of, Use use);
-  // Starts the memory misses of that for several pages.
-  void warm_newest(std::span<const PageId> ids) const;
+  // For a caller that holds a guard. The first takes no mutex, and may miss a page that is live.
+  // The second makes it live if need be, unless it is not in memory or needs a later image.
+  [[nodiscard]] const LivePage* find_live(PageId id) const { return live_.table().find(id); }
+  [[nodiscard]] const LivePage* make_live(PageId id);
+  // Starts the memory misses of find_live() for several pages.
+  void warm_live(std::span<const PageId> ids) const;
+  [[nodiscard]] Reclaimer& reclaimer() const { return reclaimer_; }
   // Nothing if no version that old is kept.
   [[nodiscard]] std::optional<Recipe> recipe(PageId id, CommitNumber as_of, Use use);
   // As in Chain.
@@ -79,9 +84,6 @@ class PageIndex {
 
   // Offers a built image to the cache.
   void remember(const Image& image);
-  // Likewise, for one that readers come back for. If memory is short it takes the base image's
-  // place, so that a page is built once for each change, and not for each reader (journal/83).
-  void remember_for_readers(const Image& image);
   // Takes over a stored copy of a version. If that is unfolded, it becomes the base.
   // `mends` is the damage's count from before the image was built. If that has changed, a remnant
   // is refused, since it could take the place of the page that was mended. The `layers` that a
@@ -160,11 +162,12 @@ class PageIndex {
   Snapshots& snapshots_;
   Slabs& slabs_;
   KeptLog& log_;
+  Reclaimer& reclaimer_;
   Damage damage_{slabs_};
   Aside aside_{slabs_, [this](PageId id) { return keep_newest(id); }};
   RevisionTable revisions_;
   PageTable table_;
-  NewestImages newest_;  // Outlives the shards.
+  LivePages live_;
   std::array<Shard, shard_count> shards_;
   std::atomic<std::uint64_t> backlog_room_ = 0;
   std::atomic<std::uint64_t> old_memory_ = 0;

@@ -4,12 +4,12 @@
 
 namespace strake::storage {
 
-void Backlog::add(const Entry& entry) {
+void Backlog::add(Entry entry) {
   const MutexLock lock(mutex_);
   changes_.insert(changes_.end(), entry.changes.begin(), entry.changes.end());
   const std::uint64_t growth = entry.growth + entry.left_behind;
-  marks_.push_back(
-      {entry.after, front_ + changes_.size(), entry.weight, growth, entry.large_weight});
+  marks_.push_back({entry.after, front_ + changes_.size(), entry.weight, growth, entry.large_weight,
+                    std::move(entry.redo)});
   weight_ += entry.weight;
   growth_ += growth;
   large_weight_ += entry.large_weight;
@@ -27,12 +27,14 @@ std::optional<Backlog::Batch> Backlog::take(std::size_t limit) {
 }
 
 void Backlog::hand_back(const Batch& batch, bool cleaned) {
-  const MutexLock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto out = batches_out_.find(batch.first);
   check(out != batches_out_.end(), "a batch is handed back once");
   batches_out_.erase(out);
   if (!cleaned) next_ = std::min(next_, batch.first);
   advance();
+  lock.unlock();
+  reclaimer_.collect();
 }
 
 Backlog::Batch Backlog::peek(std::uint64_t from, std::size_t limit) const {
@@ -49,6 +51,12 @@ void Backlog::advance() {
   front_ = done;
   for (; !marks_.empty() && marks_.front().end <= done; marks_.pop_front()) {
     cleaned_ = marks_.front().after;
+    cleaned_commit_ = cleaned_.commit;
+    if (std::vector<Buffer>& redo = marks_.front().redo; !redo.empty()) {
+      std::uint64_t bytes = 0;
+      for (const Buffer& some : redo) bytes += some.size();
+      reclaimer_.retire(std::make_unique<std::vector<Buffer>>(std::move(redo)), bytes);
+    }
     weight_ -= marks_.front().weight;
     growth_ -= marks_.front().growth;
     large_weight_ -= marks_.front().large_weight;

@@ -5,6 +5,7 @@
 
 #include "base/mutex.hpp"
 #include "store/log/records.hpp"
+#include "store/reclaimer.hpp"
 
 namespace strake::storage {
 
@@ -16,7 +17,8 @@ struct ReplayPoint {
 };
 
 // The cleaner's work queue: changes that are in the log but not yet folded into page images, oldest
-// first. Its front is where recovery would have to begin. No I/O. Thread-safe.
+// first. Its front is where recovery would have to begin. It keeps their redo in memory, and then
+// retires that. No I/O. Thread-safe.
 class Backlog {
  public:
   struct Change {
@@ -27,6 +29,7 @@ class Backlog {
   struct Entry {
     ReplayPoint after;
     std::vector<Change> changes;
+    std::vector<Buffer> redo;        // All the memory that has the redo of those.
     std::uint64_t weight = 0;        // The memory that it takes: its log, and the index to that.
     std::uint64_t growth = 0;        // The most that it adds to the live pages.
     std::uint64_t large_weight = 0;  // The part of `weight` that is large commits.
@@ -37,9 +40,10 @@ class Backlog {
     std::vector<Change> changes;
   };
 
-  explicit Backlog(const ReplayPoint& cleaned) : cleaned_(cleaned) {}
+  Backlog(const ReplayPoint& cleaned, Reclaimer& reclaimer)
+      : reclaimer_(reclaimer), cleaned_(cleaned), cleaned_commit_(cleaned.commit) {}
 
-  void add(const Entry& entry);
+  void add(Entry entry);
   // Several batches may be out at once. Each must be handed back, cleaned or not.
   [[nodiscard]] std::optional<Batch> take(std::size_t limit);
   void hand_back(const Batch& batch, bool cleaned);
@@ -47,7 +51,10 @@ class Backlog {
   [[nodiscard]] Batch peek(std::uint64_t from, std::size_t limit) const;
 
   [[nodiscard]] ReplayPoint cleaned() const;
-  [[nodiscard]] std::uint64_t weight() const { return weight_; }
+  // Its commit, with no mutex. The redo of later ones has not been retired.
+  [[nodiscard]] CommitNumber cleaned_commit() const { return cleaned_commit_; }
+  // With the memory that a stalled reader keeps, so that commits slow down instead of adding to it.
+  [[nodiscard]] std::uint64_t weight() const { return weight_ + reclaimer_.overdue_bytes(); }
   [[nodiscard]] std::uint64_t growth() const { return growth_; }
   [[nodiscard]] std::uint64_t large_weight() const { return large_weight_; }
   // Of all that was ever added.
@@ -60,10 +67,12 @@ class Backlog {
     std::uint64_t weight = 0;
     std::uint64_t growth = 0;
     std::uint64_t large_weight = 0;
+    std::vector<Buffer> redo;
   };
 
   void advance() STRAKE_REQUIRES(mutex_);
 
+  Reclaimer& reclaimer_;
   mutable Mutex mutex_;
   std::deque<Change> changes_ STRAKE_GUARDED_BY(mutex_);
   std::deque<Mark> marks_ STRAKE_GUARDED_BY(mutex_);
@@ -71,6 +80,7 @@ class Backlog {
   std::uint64_t next_ STRAKE_GUARDED_BY(mutex_) = 0;   // Where the next batch begins.
   std::multiset<std::uint64_t> batches_out_ STRAKE_GUARDED_BY(mutex_);
   ReplayPoint cleaned_ STRAKE_GUARDED_BY(mutex_);
+  std::atomic<CommitNumber> cleaned_commit_;
   std::atomic<std::uint64_t> weight_ = 0;
   std::atomic<std::uint64_t> growth_ = 0;
   std::atomic<std::uint64_t> large_weight_ = 0;

@@ -14,14 +14,15 @@ constexpr std::uint64_t index_overhead = 192;
 
 Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
                    std::uint64_t memory_bytes, bool importing)
-    : file(disk, root.identity, memory_bytes),
+    : reclaimer(std::max<std::uint64_t>(memory_bytes / 64, limits::mib)),
+      file(disk, root.identity, memory_bytes),
       second_copy(disk, root.identity),
       kept_log(segments),
-      index(memory_bytes, *snapshots, file.slabs(), kept_log),
+      index(memory_bytes, *snapshots, file.slabs(), kept_log, reclaimer),
       builder(index, file, second_copy, kept_log,
               [this](PageId page) { return ledger.file_of(page); }),
       ledger(disk, root.identity.salt),
-      backlog(root.replay),
+      backlog(root.replay, reclaimer),
       page_limit(index, builder, importing),
       small_commit_bytes_(std::min<std::uint64_t>(limits::small_commit, memory_bytes / 128)),
       last_commit_(root.replay.commit) {}
@@ -48,8 +49,10 @@ void Contents::apply(Group& group, bool serving, bool admitted) {
   entry.large_weight += copied;
   // The cleaner may fold whatever is in the backlog, so a snapshot must never be taken before it.
   if (serving) publish();
-  backlog.add(entry);
-  if (serving && admitted) admitted_growth -= entry.growth;
+  const std::uint64_t growth = entry.growth;
+  if (!entry.changes.empty()) entry.redo.push_back(group.bytes);
+  backlog.add(std::move(entry));
+  if (serving && admitted) admitted_growth -= growth;
   unfinished_bytes_ = unfinished;
 }
 
@@ -63,7 +66,10 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
   last_commit_ = number;
 
   std::uint64_t leading = 0;
-  for (std::size_t i = 0; i + 1 < parts.size(); ++i) leading += parts[i].redo.size();
+  for (std::size_t i = 0; i + 1 < parts.size(); ++i) {
+    leading += parts[i].redo.size();
+    entry.redo.push_back(parts[i].logged);
+  }
   const bool large = is_large(leading);
   if (serving && admitted && !large) small_leading_bytes -= leading;
 

@@ -40,6 +40,7 @@ class Contents {
   [[nodiscard]] std::uint64_t old_version_bytes() const;
 
   const std::shared_ptr<Snapshots> snapshots = std::make_shared<Snapshots>();
+  Reclaimer reclaimer;
   PageFile file;
   SecondCopy second_copy;
   KeptLog kept_log;
