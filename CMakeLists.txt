@@ -13,6 +13,7 @@ if(PROJECT_IS_TOP_LEVEL)
   set(CMAKE_UNITY_BUILD_BATCH_SIZE 20 CACHE STRING "Files in each unit")
 endif()
 set(STRAKE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
+set(STRAKE_PROFILE "" CACHE STRING "For scripts/build-release: record a profile, or use it")
 
 include(GNUInstallDirs)
 include(cmake/Toolchain.cmake)

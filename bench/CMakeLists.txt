@@ -6,6 +6,9 @@ add_library(strake_bench STATIC ${sources})
 target_include_directories(strake_bench PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(strake_bench PUBLIC
   strake_api strake_base CLI11::CLI11 nlohmann_json::nlohmann_json OpenSSL::Crypto Threads::Threads)
+if(STRAKE_PROFILE STREQUAL "record")
+  target_compile_definitions(strake_bench PRIVATE STRAKE_RECORDS_PROFILE)
+endif()
 # tests/counts links a relay of its own.
 set_source_files_properties(run/relay.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 

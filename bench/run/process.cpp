@@ -10,6 +10,10 @@
 
 #include <fmt/format.h>
 
+#ifdef STRAKE_RECORDS_PROFILE
+extern "C" void __gcov_dump();
+#endif
+
 namespace strake::bench {
 
 std::optional<double> cpu_seconds_of(pid_t process) {
@@ -30,6 +34,9 @@ Process::Process(const std::function<void()>& body) : id_(fork()) {
     fmt::print(stderr, "strake-bench: {}\n", error.what());
     _exit(1);
   }
+#ifdef STRAKE_RECORDS_PROFILE
+  __gcov_dump();  // _exit() would drop what the clients have counted.
+#endif
   _exit(0);
 }
 
