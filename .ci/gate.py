@@ -15,6 +15,7 @@ from scheduler import Company, Scheduler, usable_cpus
 from stages import Build, Gate, Script
 
 BIN = {"STRAKE_BIN": str(Path("build/bin").resolve())}
+OPTIMISED_BIN = {"STRAKE_BIN": str(Path("build-optimised/bin").resolve())}
 
 
 def quick_stages():
@@ -29,6 +30,8 @@ def all_stages():
         "Windows build", "scripts/test-windows build", after=[release], environment=BIN
     )
 
+    optimised = Script("optimised build", "scripts/build-release build-optimised")
+
     def timed(name, command, company, cpus=1, after=()):
         return Script(name, command, company, cpus, after=[release, *after], environment=BIN)
 
@@ -39,11 +42,19 @@ def all_stages():
         windows,
         Build("thread", sanitize="thread"),
         Script("lint", "scripts/lint"),
+        optimised,
         timed("demo", "scripts/demo", Company.RELEASE, cpus=4),
         timed("demo of a cluster", "scripts/demo --cluster", Company.CLUSTER, cpus=8),
         timed("Windows and .NET", "scripts/test-windows test", Company.CLUSTER, 4, [windows]),
         timed("oldest Python", "scripts/test-pythons oldest", Company.SANITIZED, after=[pythons]),
-        timed("newest Python", "scripts/test-pythons newest", Company.SANITIZED, after=[pythons]),
+        Script(
+            "newest Python, optimised server",
+            "scripts/test-pythons newest",
+            Company.SANITIZED,
+            cpus=1,
+            after=[release, pythons, optimised],
+            environment=OPTIMISED_BIN,
+        ),
     ]
 
 
