@@ -100,6 +100,57 @@ TEST_F(SearchForAServer, PassesOverAServerOfAnEarlierGenerationThanItsCluster) {
   }
 }
 
+class SearchBesideAnOldCopy : public SearchForAServer {
+ protected:
+  bool takes(const std::string& address, const Lineage& lineage,
+             std::vector<std::string> members = {}) {
+    says(address, lineage, std::move(members));
+    if (!passes_over(address) && !search.is_premature(dialed.at(address), time)) return true;
+    refuse(address, Cause::unavailable);
+    return false;
+  }
+
+  const Lineage old = Lineage().successor(1);
+  const Lineage later = old.successor(2);
+};
+
+TEST_F(SearchBesideAnOldCopy, PrefersTheGenerationThatReplacesIt) {
+  EXPECT_FALSE(takes("a", old));
+  says("b", later, {"a", "b", "c"});
+  refuse("b", Cause::unavailable);
+  wait_for(3s);
+  EXPECT_FALSE(takes("a", old));
+  EXPECT_TRUE(takes("c", later, {"a", "b", "c"}));
+}
+
+TEST_F(SearchBesideAnOldCopy, GivesASilentAddressTwoSeconds) {
+  EXPECT_FALSE(takes("a", old));
+  refuse("b", Cause::unavailable);
+  wait_for(1900ms);
+  EXPECT_FALSE(takes("a", old));
+  wait_for(100ms);
+  EXPECT_TRUE(takes("a", old));
+}
+
+TEST_F(SearchBesideAnOldCopy, AsksNobodyElseIfAQuorumWelcomes) {
+  EXPECT_TRUE(takes("a", old, {"a", "d", "e"}));
+  EXPECT_THAT(dialed, ElementsAre(Key("a")));
+}
+
+TEST_F(SearchBesideAnOldCopy, TakesAQuorumThatIsListed) {
+  wait_for(100ms);
+  says("b", later);
+  EXPECT_TRUE(takes("a", old, {"a", "b", "c"}));
+}
+
+TEST_F(SearchBesideAnOldCopy, AsksNobodyElseWhenItComesBack) {
+  says("a", old);
+  welcome("a");
+  search.give_up({Cause::unavailable, {}}, time);
+  wait_for(100ms);
+  EXPECT_TRUE(takes("a", old));
+}
+
 class SearchBesideARestore : public SearchForAServer {
  protected:
   void meet_cluster_and_lose_it() {

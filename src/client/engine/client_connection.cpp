@@ -94,7 +94,7 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
   const bool discarded = left_histories_.contains(welcome.state.history);
   if (const auto objection = search_.objection_to(attempt)) return pass_over(*objection);
   if (search_.is_premature(attempt, now())) {
-    return pass_over("it serves a later history, but the cluster may still be serving");
+    return pass_over("another address may have the current copy, and has yet to answer");
   }
   if (current_) {
     if (discarded || current_->session.witness().epoch == welcome.state.epoch) {

@@ -125,7 +125,9 @@ void MemberFile::write(const Directory& folder) const {
 }
 
 std::optional<MemberFile> MemberFile::directions_in(const Directory& folder) try {
-  return decode<MemberFile>(bytes_of(read_needed_file(folder, clustered_file)));
+  std::string text = read_needed_file(folder, clustered_file);
+  text += text_of(encode(std::vector<OldLogin>()).bytes());  // Formats before 6 end sooner.
+  return Decoder(bytes_of(text)).get<MemberFile>();
 } catch (const std::exception&) {
   return std::nullopt;
 }

@@ -28,15 +28,26 @@ inline constexpr unsigned ports_of_a_member = 4;
 // Likewise for etcd, which takes 0.0.0.0 for both families.
 [[nodiscard]] net::Address etcd_listening_for(const net::Address& address);
 
+// An account and its secret from before a restore, which only a client can tell the cluster. A copy
+// from before that restore accepts no later secret.
+struct OldLogin {
+  std::string account;
+  std::string secret;
+
+  bool operator==(const OldLogin&) const = default;
+};
+
 // What a member's folder knows of its cluster. Calls throw DiskError, or Corrupt for a damaged
 // file.
 struct MemberFile {
   static constexpr const char* name = "member";
+  static constexpr std::size_t most_old_logins = 8;  // The file must fit in a block.
 
   std::string cluster_id;        // Random, and drawn anew by `init` and `force`.
   std::uint64_t generation = 0;  // The cluster's. Its list is in lineage_file.
   cluster::Address self;         // The list of members lacks it once it has been replaced.
   cluster::Membership membership;
+  std::vector<OldLogin> old_logins{};  // Formats before 6 have none.
 
   [[nodiscard]] static bool is_in(const Directory& folder);
   // Throws WrongFolder for a single server's folder.

@@ -25,7 +25,7 @@ constexpr Duration longest_pause = 1s;
 constexpr Duration longest_pause_after_redirect = 400ms;
 // Failures this far apart are unrelated.
 constexpr Duration failures_remembered = 5s;
-// How long a cluster has to show a primary, once a later generation has offered a session.
+// How long the other addresses have to show a cluster, after a premature welcome.
 constexpr Duration clusters_head_start = 2s;
 constexpr std::size_t most_servers = 16;
 
@@ -80,7 +80,9 @@ void Search::on_greeted(Attempt attempt, Time now) { server_of(attempt).greeted 
 void Search::on_members(Attempt attempt, const protocol::Members& members, Time now) {
   Server& sender = server_of(attempt);
   sender.is_member = !members.addresses.empty();
+  sender.serves_alone = members.addresses.size() <= 1;
   sender.said = members.signed_lineage;
+  sender.last_lineage = sender.said.lineage;
   // A list that a quorum has outranked is not held against its next founding.
   if (members.in_serving_quorum && lineage_.lineage.replaces(sender.said.lineage.generation)) {
     lineage_ = {};
@@ -94,7 +96,16 @@ void Search::on_members(Attempt attempt, const protocol::Members& members, Time 
 }
 
 std::optional<std::string> Search::objection_to(Attempt attempt) {
-  const Lineage& offered = server_of(attempt).said.lineage;
+  const Server& welcoming = server_of(attempt);
+  const Lineage& offered = welcoming.said.lineage;
+  for (const Server& other : servers_) {
+    if (!welcoming.serves_alone || &other == &welcoming) continue;
+    if (!other.last_lineage.replaces(offered.generation)) continue;
+    return fmt::format(
+        "it serves generation {:016x} of the database, which generation {:016x} at {} replaces, so "
+        "its folder is an old one",
+        offered.generation, other.last_lineage.generation, other.address);
+  }
   if (!generation_ || offered.continues(*generation_)) return std::nullopt;
   return fmt::format(
       "it serves generation {0:016x} of the database, which does not replace generation {1:016x} "
@@ -104,20 +115,29 @@ std::optional<std::string> Search::objection_to(Attempt attempt) {
       offered.generation, *generation_);
 }
 
+// A client that comes back asks nothing more, so a crowd that returns costs one handshake each.
+bool Search::needs_other_answers(const Server& welcoming) const {
+  if (knows_of_cluster_ && welcoming.said.lineage.generation != generation_) return true;
+  return moves_ == 0 && welcoming.serves_alone &&
+         std::ranges::count(servers_, true, &Server::in_url) > 1;
+}
+
 bool Search::is_premature(Attempt attempt, Time now) {
-  const Server& later = server_of(attempt);
-  if (!knows_of_cluster_ || later.said.lineage.generation == generation_) return false;
+  const Server& welcoming = server_of(attempt);
+  if (!needs_other_answers(welcoming)) return false;
   // What happened before this server answered may have been the fault of the client's network.
   if (now - failures_remembered > cluster_given_up_) {
     cluster_given_up_ = now + clusters_head_start;
     for (Server& other : servers_) {
       other.in_cluster = true;
-      if (&other == &later || (session_ != 0 && other.attempt == session_)) continue;
+      if (&other == &welcoming || (session_ != 0 && other.attempt == session_)) continue;
       hang_up(other);
       other.due = now;
     }
   }
-  const auto may_serve = [&](const Server& other) { return &other != &later && other.in_cluster; };
+  const auto may_serve = [&](const Server& other) {
+    return &other != &welcoming && other.in_cluster;
+  };
   return now < cluster_given_up_ && std::ranges::any_of(servers_, may_serve);
 }
 
@@ -137,6 +157,7 @@ Time Search::on_welcome(Attempt attempt) {
     server.due = &server == &chosen ? never : greeted;
     server.failures = 0;
     server.trouble.reset();
+    server.last_lineage = {};
   }
   return greeted;
 }
@@ -221,6 +242,7 @@ void Search::dial(Server& server, Time now) {
   server.attempt = ++last_attempt_;
   server.greeted.reset();
   server.is_member = false;
+  server.serves_alone = true;
   server.said = {};
   server.due = now + connect_patience * (1 + std::min(server.failures, 3U));
   link_.connect(server.attempt, server.address);

@@ -20,6 +20,8 @@ namespace strake::client {
 //    session.
 // 6. A serving quorum outranks a stray restore. So a cluster's successor gets no session while the
 //    cluster serves.
+// 7. A server that serves alone may be an old copy. It gets the first session only once the URL's
+//    other addresses have been asked, and none if a generation there replaces it.
 class Search {
  public:
   using Attempt = Link::Attempt;
@@ -39,7 +41,7 @@ class Search {
   void on_members(Attempt attempt, const protocol::Members& members, Time now);
   // Why the server that welcomes this attempt is not to be followed, if that is so.
   [[nodiscard]] std::optional<std::string> objection_to(Attempt attempt);
-  // Whether it replaces the known cluster, which has yet to show that it does not serve.
+  // Whether other addresses must answer first, for rule 6 or 7.
   [[nodiscard]] bool is_premature(Attempt attempt, Time now);
   // It is the session's from now on, and all others end. Gives the time of its Hello.
   [[nodiscard]] Time on_welcome(Attempt attempt);
@@ -71,13 +73,16 @@ class Search {
     // Of the latest attempt.
     std::optional<Time> greeted;
     bool is_member = false;
+    bool serves_alone = true;  // It lists no other member, so it is no quorum.
     protocol::SignedLineage said{};
 
+    Lineage last_lineage{};                    // That it has said, since the last session began.
     std::optional<protocol::Failure> trouble;  // The last, since the last session began.
     bool impostor = false;                     // That was the wrong key.
     bool in_cluster = false;                   // It may be a member of the known generation.
   };
 
+  [[nodiscard]] bool needs_other_answers(const Server& welcoming) const;
   [[nodiscard]] Server& server_of(Attempt attempt);
   // Adds it if it is new. Null if there is no room.
   Server* learn(const std::string& address, Time due);
@@ -90,7 +95,7 @@ class Search {
   std::optional<Generation> generation_;
   bool knows_of_cluster_;
   protocol::SignedLineage lineage_;
-  Time cluster_given_up_ = Time::min();  // Set by a welcome from a later generation.
+  Time cluster_given_up_ = Time::min();  // Set by a premature welcome.
   Attempt last_attempt_ = 0;
   Attempt session_ = 0;
   Attempt anticipated_ = 0;

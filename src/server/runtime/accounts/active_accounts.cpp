@@ -1,5 +1,7 @@
 #include "runtime/accounts/active_accounts.hpp"
 
+#include "net/crypto.hpp"
+
 namespace strake::server {
 
 ActiveAccounts::Finding ActiveAccounts::verify(const std::string& name, std::string_view secret,
@@ -13,6 +15,14 @@ ActiveAccounts::Finding ActiveAccounts::verify(const std::string& name, std::str
   if (name == revoking_) return Finding::undecided;
   admit(found->second.role);
   return Finding::admitted;
+}
+
+bool ActiveAccounts::is_inherited(const std::string& name, std::string_view secret,
+                                  const Keys& keys) const {
+  const MutexLock lock(mutex_);
+  const auto found = accounts_.by_name.find(name);
+  return found != accounts_.by_name.end() && found->second.verifiers.size() > 1 &&
+         !net::same_secret(secret, secret_of(keys, name, found->second.salt));
 }
 
 void ActiveAccounts::begin(const AccountRecord& record) {

@@ -20,6 +20,9 @@ class ActiveAccounts {
   // If the secret proves the account it calls `admit`, and no revocation begins meanwhile.
   [[nodiscard]] Finding verify(const std::string& name, std::string_view secret,
                                const std::function<void(Role)>& admit) const;
+  // Whether a secret that proves the account is from before a restore, and so not from `keys`.
+  [[nodiscard]] bool is_inherited(const std::string& name, std::string_view secret,
+                                  const Keys& keys) const;
 
   // The rest is for the one thread that changes them, one record at a time. So that one may read
   // them without the mutex.

@@ -65,7 +65,7 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
               [this](const cluster::Name& from, cluster::Lane lane) {
                 post([=, this](Time now) { member_->on_link_lost(from, lane, now); });
               },
-              [this] { return holds() ? store_.challenge() : std::nullopt; },
+              [this] { return holds() ? store_.challenge(old_logins_) : std::nullopt; },
               std::bind_front(&MemberHost::on_other_generation, this)}),
       keeper_(resources.folder.directory(), self_, secret_,
               {[this](const cluster::Voter& voter) {
@@ -80,6 +80,7 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
       jobs_({"strake-copy", most_job_threads}) {
   routing.visit([this](Routing::State& route) {
     route.on_unserved = std::bind_front(&MemberHost::hear, this);
+    route.on_admitted = std::bind_front(&MemberHost::on_admitted, this);
   });
 }
 
@@ -205,8 +206,13 @@ void MemberHost::defer(std::function<void()> job, Event done) {
 }
 
 void MemberHost::save(const cluster::Membership& membership) {
+  change_file([&](MemberFile& next) { next.membership = membership; });
+}
+
+void MemberHost::change_file(const std::function<void(MemberFile&)>& change) {
+  const MutexLock changing(changing_file_);
   MemberFile next = file();
-  next.membership = membership;
+  change(next);
   next.write(resources_.folder.directory());
   const MutexLock lock(mutex_);
   file_ = std::move(next);
@@ -240,6 +246,8 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
     strays_.expect(*client, LeaseClock::now());
   } else if (const auto* idle = std::get_if<Idle>(&post)) {
     port_.confirm(from, idle->process);
+  } else if (const auto* login = std::get_if<OldLogin>(&post)) {
+    keep(*login);
   } else {
     background_jobs_.post(
         std::bind_front(&MemberHost::take_archive_state, this, from, std::get<ArchiveState>(post)));
@@ -348,6 +356,7 @@ void MemberHost::look_round(Time now) {
     share_at_ = now + sharing_interval;
     share_archive_state();
     share_client_sent_on();
+    share_old_logins();
   }
   const MutexLock lock(mutex_);
   status_ = std::move(status);

@@ -87,8 +87,12 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void share_client_sent_on();
   void take_archive_state(const cluster::Name& from, const ArchiveState& state);
 
-  // These are in witnessing.cpp. The first is for the listener's thread.
+  // These are in witnessing.cpp. The first two are for the listener's thread.
   void hear(protocol::Hello hello);
+  void on_admitted(const ActiveAccounts& accounts, const std::string& name,
+                   const std::string& secret);
+  void keep(const OldLogin& login);
+  void share_old_logins();
   void on_other_generation(const protocol::Members& answer);
 
   // These are in commands.cpp.
@@ -97,9 +101,10 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   [[nodiscard]] cluster::Member::Refusal vouch(Time now);
   [[nodiscard]] cluster::Member::Refusal carry_out(const Greeting::Request& request, Time now);
 
-  // These two are for any thread.
+  // These three are for any thread. The last waits for the disk.
   [[nodiscard]] cluster::Status status() const;
   [[nodiscard]] MemberFile file() const;
+  void change_file(const std::function<void(MemberFile&)>& change);
 
   const MemberResources& resources_;
   const cluster::Address self_;
@@ -111,6 +116,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   std::string metrics_address_;
   StoreHost store_;  // It outlives the events that are never run.
 
+  Mutex changing_file_;
   mutable Mutex mutex_;
   MemberFile file_ STRAKE_GUARDED_BY(mutex_);
   // As of the last heartbeat.
@@ -128,7 +134,8 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   Time granted_elsewhere_until_;
   std::optional<FirstStart> first_start_;  // Until its store has first been opened.
   std::map<cluster::Name, Heard> heard_;
-  std::optional<std::string> lost_commit_;  // Found since the store was opened.
+  std::optional<std::string> lost_commit_;                // Found since the store was opened.
+  std::vector<OldLogin> old_logins_ = file().old_logins;  // Its file may have yet to get some.
   ArchiveLookout lookout_{resources_.archive, resources_.folder};
   bool vouch_deferred_ = false;
   bool unchecked_copy_ = false;

@@ -5,7 +5,6 @@
 
 #include "core/sessions/history_signer.hpp"
 #include "core/status.hpp"
-#include "folder/member_file.hpp"
 #include "net/crypto.hpp"
 #include "store/replica/replica.hpp"
 
@@ -242,7 +241,7 @@ void StoreHost::stop() {
   if (opened()) opened()->stop();
 }
 
-std::optional<protocol::Hello> StoreHost::challenge() const {
+std::optional<protocol::Hello> StoreHost::challenge(std::span<const OldLogin> old_logins) const {
   const Store& store = opened()->store();
   const std::optional<Accounts> accounts = store.accounts();
   if (!accounts || accounts->by_name.empty()) return std::nullopt;
@@ -251,11 +250,17 @@ std::optional<protocol::Hello> StoreHost::challenge() const {
       *std::next(accounts->by_name.begin(), net::random_number() % accounts->by_name.size());
   const Keys& keys = resources_.folder.keys();
   const core::Settings settings{.signing_key = keys.signing};
-  return protocol::Hello{
+  protocol::Hello hello{
       .account = name,
       .secret = secret_of(keys, name, account.salt),
       .witness = core::HistorySigner(settings, store).attest(store.newest().commit()),
       .lineage = owner_.needs_a_standby() ? quorums_lineage_ : lineage_};
+  if (!old_logins.empty() && net::random_number() % 2 == 0) {
+    const OldLogin& login = old_logins[net::random_number() % old_logins.size()];
+    hello.account = login.account;
+    hello.secret = login.secret;
+  }
+  return hello;
 }
 
 void StoreHost::finish() {

@@ -3,6 +3,7 @@
 #include "base/mutex.hpp"
 #include "cluster/member.hpp"
 #include "core/sessions/proofs.hpp"
+#include "folder/member_file.hpp"
 #include "runtime/cluster/member_store.hpp"
 #include "runtime/listener/listener.hpp"
 
@@ -33,7 +34,8 @@ class StoreHost {
   void warn_clients(const cluster::Address& heir);
   void stop_serving(const std::optional<cluster::Address>& successor);
   // As in Links::Events. Only while it serves.
-  [[nodiscard]] std::optional<protocol::Hello> challenge() const;
+  [[nodiscard]] std::optional<protocol::Hello> challenge(
+      std::span<const OldLogin> old_logins) const;
   // What clients are told of the cluster, and while this member does not serve.
   void list_members(std::vector<std::string> addresses);
   void note_quorum(bool in_serving_quorum);

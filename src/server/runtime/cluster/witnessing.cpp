@@ -26,6 +26,34 @@ void MemberHost::hear(protocol::Hello hello) {
   });
 }
 
+void MemberHost::on_admitted(const ActiveAccounts& accounts, const std::string& name,
+                             const std::string& secret) {
+  if (!accounts.is_inherited(name, secret, resources_.folder.keys())) return;
+  post([this, login = OldLogin{name, secret}](Time /*now*/) { keep(login); });
+}
+
+// It stays out of the log, since nobody who holds only a backup or the archive may stop a server.
+void MemberHost::keep(const OldLogin& login) {
+  if (old_logins_.size() >= MemberFile::most_old_logins ||
+      std::ranges::count(old_logins_, login) > 0)
+    return;
+  old_logins_.push_back(login);
+  share_old_logins();
+  background_jobs_.post([this, logins = old_logins_] {
+    try {
+      change_file([&](MemberFile& next) { next.old_logins = logins; });
+    } catch (const Error& error) {
+      spdlog::warn("{}", error.what());
+    }
+  });
+}
+
+void MemberHost::share_old_logins() {
+  for (const auto& [name, heard] : heard_) {
+    for (const OldLogin& login : old_logins_) port_.send(name, login);
+  }
+}
+
 // TLS has proved the answer's key. Only a quorum's list counts without an account.
 void MemberHost::on_other_generation(const protocol::Members& answer) {
   if (!answer.in_serving_quorum) return;

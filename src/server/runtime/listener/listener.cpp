@@ -275,6 +275,8 @@ void Listener::admit(IncomingClient& incoming_client, Bytes first_frame,
                   "the account is unknown or revoked, or its secret is wrong; ask the "
                   "administrator for a new URL");
   }
+  if (route.on_admitted)
+    route.on_admitted(route.account_service->active_accounts(), account, secret);
 }
 
 // If it is turned away while it waits, it asks again.

@@ -8,6 +8,7 @@
 namespace strake::server {
 
 class AccountService;
+class ActiveAccounts;
 class ServiceHost;
 
 // Where the listener sends a client that has said hello: to the service, or away to another member.
@@ -24,6 +25,8 @@ class Routing {
     std::optional<protocol::Members> members;
     // Is shown each Hello that the service will not judge, with its account unchecked.
     std::function<void(protocol::Hello)> on_unserved;
+    // Is shown each account that is admitted, with its secret.
+    std::function<void(const ActiveAccounts&, const std::string&, const std::string&)> on_admitted;
   };
 
   explicit Routing(State state) : state_(std::move(state)) {}
