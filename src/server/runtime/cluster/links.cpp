@@ -22,11 +22,17 @@ constexpr unsigned most_queued_probes = 15;
 // Smaller parts of a message are copied, so that none keeps a large frame alive.
 constexpr std::size_t least_shared_part = 64 << 10;
 
+bool speaks_another_version(const std::string& refusal) {
+  return refusal.find(of_the_members_protocol) != std::string::npos;
+}
+
 // A single server of generation zero sends no Members, and goes straight to its verdict.
 std::optional<protocol::Members> introduction_in(const protocol::ServerFrame& first) {
   if (const auto* members = std::get_if<protocol::Members>(&first)) return *members;
   const auto* failure = std::get_if<protocol::Failure>(&first);
-  if (failure != nullptr && failure->cause != protocol::Cause::unavailable) return std::nullopt;
+  if (failure != nullptr && failure->cause != protocol::Cause::unavailable &&
+      failure->cause != protocol::Cause::denied)
+    return std::nullopt;
   return protocol::Members();
 }
 
@@ -65,7 +71,7 @@ void Links::on_called_by(const cluster::Address& member) {
 cluster::Names Links::of_other_versions() const {
   cluster::Names found;
   for (const auto& [name, link] : links_) {
-    if (link.listed && link.last_problem.find(of_the_members_protocol) != std::string::npos) {
+    if (link.listed && speaks_another_version(link.last_problem)) {
       found.push_back(name);
     }
   }
@@ -205,6 +211,8 @@ void Links::challenge(Link& link) {
 void Links::on_answer(Link& link, Generation own, const Buffer& frame) const {
   const auto answer = introduction_in(decode<protocol::ServerFrame>(frame.bytes()));
   if (!answer || answer->signed_lineage.lineage.generation == own) return;
+  // A member of another release denies the Hello, whatever its generation.
+  if (answer->signed_lineage.signature.empty() && speaks_another_version(link.last_problem)) return;
   const std::string problem = fmt::format(
       "generation {:016x} of this database has answered at {}, the address of {}, and has been "
       "told that this cluster serves as generation {:016x}. Stop it if it still runs. Its folder "
