@@ -126,17 +126,17 @@ class Machine:
 
     def lose_the_archives_mount(self):
         """From its next start it finds the empty folder `bare` at the path `archive`."""
-        self._mount_at_each_start("mount --bind bare archive")
+        self.mount_at_each_start("mount --bind bare archive")
 
     def lose_the_archives_identity(self):
         """From its next start it can mark the archive, but cannot archive there."""
-        self._mount_at_each_start(
+        self.mount_at_each_start(
             "mount -t tmpfs bare bare; for history in archive/*/; do "
             "mkdir bare/${history#*/}; mount --bind $history bare/${history#*/}; done; "
             "mount --rbind bare archive"
         )
 
-    def _mount_at_each_start(self, commands):
+    def mount_at_each_start(self, commands):
         harness.prepare_machine("unshare", "--mount", "true")
         Path("bare").mkdir(exist_ok=True)
         self.launcher = ["unshare", "--mount", "sh", "-ec", f'{commands}; exec "$@"', "sh"]

@@ -175,7 +175,7 @@ def test_a_member_that_leads_with_a_copy_marks_the_archive():
     succeed(attempt("cp", "-a", "archive", "copy"))
     standby.flags = ["--archive", Path("copy").resolve()]
     standby.start()
-    cluster.await_whole()
+    cluster.await_sound_members()
     cluster.switch_over("--to", standby.name)
     cluster.put("part", "in the copy")
 

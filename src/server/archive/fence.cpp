@@ -13,6 +13,10 @@ namespace {
 constexpr std::string_view reign_prefix = ".reign-";
 constexpr const char* left_suffix = "-left";
 
+std::string reign_name(Term term) {
+  return fmt::format("{}{:020}-{:020}", reign_prefix, term.founding, term.number);
+}
+
 bool is_readable(const Directory& folder, const std::string& name) {
   const PrivateFile file(folder, name, O_RDONLY);
   std::vector<std::byte> memory(1 << 20);
@@ -60,8 +64,7 @@ void evict_writer(const Directory& claimed, bool for_backup) {
 
 }  // namespace
 
-ArchiveFence::ArchiveFence(Term term)
-    : own_(fmt::format("{}{:020}-{:020}", reign_prefix, term.founding, term.number)) {}
+ArchiveFence::ArchiveFence(Term term) : own_(reign_name(term)) {}
 
 // If this is cut short, its own folder makes the next primary evict in its place.
 Directory ArchiveFence::claim(const Directory& folder, bool for_backup) {
@@ -90,6 +93,12 @@ bool ArchiveFence::is_later(const std::string& name) const {
 
 void ArchiveFence::leave() const {
   if (folder_ && folder_->contains(own_)) folder_->rename(own_, own_ + left_suffix);
+}
+
+bool was_claimed(const Directory& folder, Term term) {
+  return std::ranges::any_of(folder.list(), [own = reign_name(term)](const std::string& name) {
+    return name.starts_with(reign_prefix) && name >= own;
+  });
 }
 
 bool has_writer(const Directory& folder) {

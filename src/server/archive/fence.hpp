@@ -33,6 +33,8 @@ class ArchiveFence {
   bool must_evict_ = false;
 };
 
+// Whether the primary of that term, or a later one, has been there.
+[[nodiscard]] bool was_claimed(const Directory& folder, Term term);
 // Whether a writer has files open there. If not, one may have lost its lock.
 [[nodiscard]] bool has_writer(const Directory& folder);
 // No write to the file as it was counts from now on.

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/fence.hpp"
 #include "archive/link.hpp"
+#include "archive/mark.hpp"
 #include "archive/timeline.hpp"
 #include "cluster/peers.hpp"
 #include "folder/errors.hpp"
@@ -23,11 +25,34 @@ void try_to_link(const Folder& folder, const Directory& archive, std::uint64_t h
   }
 }
 
+// A restore then exits with 23, unless it reaches that commit.
+void mark_as_lacking(const Directory& folder, CommitNumber commit) {
+  if (ArchiveMark::read(folder).feared < commit) ArchiveMark{.feared = commit}.write(folder);
+}
+
+// If it has none, it is marked as lacking the commit `lacked`.
+bool look_for_writer(const Directory& archive, std::uint64_t history, CommitNumber lacked) {
+  try {
+    const auto folder = archive.find_child(history_folder_name(history));
+    if (folder && has_writer(*folder)) return true;
+    if (folder && lacked > 0) mark_as_lacking(*folder, lacked);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next look tries again.
+  }
+  return false;
+}
+
+std::string why_apart(const ArchivePlace& place) {
+  return fmt::format(
+      "{} is not the folder that the primary writes, so one of the two is a copy, or the mount has "
+      "no working locks. Give all members the same archive",
+      place.path.string());
+}
+
 }  // namespace
 
 ArchiveLookout::Sighting ArchiveLookout::look(const ArchivePlace& place, const Folder& folder,
-                                              std::uint64_t history,
-                                              std::optional<LogOutline> log) {
+                                              std::uint64_t history, std::optional<LogOutline> log,
+                                              CommitNumber lacked) {
   try {
     require_no_other_archive(place, folder);
     if (!log && place.is_new()) return {};
@@ -35,8 +60,9 @@ ArchiveLookout::Sighting ArchiveLookout::look(const ArchivePlace& place, const F
     const auto archive =
         log ? read_archive(place, FolderOutline::of(folder, history, *std::move(log)))
             : open_archive(place);
-    if (archive && !place.is_new()) try_to_link(folder, *archive, history);
-    return {.verdict = verdict};
+    if (!archive || place.is_new()) return {.verdict = verdict};
+    try_to_link(folder, *archive, history);
+    return {.verdict = verdict, .has_writer = look_for_writer(*archive, history, lacked)};
   } catch (const ForeignArchive&) {
     return {.verdict = Verdict::ahead};
   } catch (const WrongFolder& refusal) {
@@ -50,6 +76,7 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
                              const std::function<std::optional<LogOutline>()>& outline, Time now) {
   const auto primary = serving_primary(status);
   has_seen_service_ |= primary.has_value();
+  if (std::exchange(primary_, primary) != primary) comparison_ = Comparison::none;
   const bool log_rests = !primary && has_open_store(status.role);
   if (!log_rests) {
     judges_ = has_judged_ = false;
@@ -64,8 +91,11 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
     look_.reset();
     verdict_ = Verdict::none;
     began_ = Time::min();
+    comparison_ = Comparison::none;
+    set_sharing(Sharing::unknown);
     set_lack(std::nullopt);
   }
+  if (primary == self && sharing_ == Sharing::apart) set_sharing(Sharing::unknown);
   if (!place) return;
 
   if (look_ && look_->ends_within({})) {
@@ -82,9 +112,60 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
     judges_ = log.has_value();
     sought_ = *place;
     began_ = now;
+    if (comparison_ == Comparison::told) comparison_ = Comparison::looking;
     look_.emplace("strake-lookout",
-                  std::bind_front(look, *place, folder_, choice_->history(), std::move(log)));
+                  std::bind_front(look, *place, folder_, choice_->history(), std::move(log),
+                                  sharing_ == Sharing::apart ? primarys_commit_ : 0));
   }
+}
+
+void ArchiveLookout::hear(const ArchiveWritten& written) {
+  if (!primary_ || written.identity == 0 || written.identity != sought_.identity) {
+    comparison_ = Comparison::none;
+    return;
+  }
+  primarys_commit_ = written.commit;
+  if (comparison_ == Comparison::found_no_writer && sharing_ != Sharing::apart) {
+    spdlog::error("{}", why_apart(sought_));
+    set_sharing(Sharing::apart);
+    began_ = Time::min();  // The next look marks it.
+  }
+  if (comparison_ != Comparison::looking) comparison_ = Comparison::told;
+}
+
+void ArchiveLookout::compare(const Sighting& sighting) {
+  if (sighting.lack) set_sharing(Sharing::unknown);
+  if (sighting.has_writer) set_sharing(Sharing::shared);
+  if (comparison_ == Comparison::none || comparison_ == Comparison::told) return;
+  comparison_ =
+      sighting.lack || sighting.has_writer ? Comparison::told : Comparison::found_no_writer;
+}
+
+void ArchiveLookout::set_sharing(Sharing sharing) {
+  sharing_ = sharing;
+  const MutexLock lock(mutex_);
+  is_apart_ = sharing == Sharing::apart;
+}
+
+// The claim leaves a trace that outlasts the primary, so this look may be as late as it likes.
+void ArchiveLookout::check(const ArchiveClaimed& claim) {
+  check_.emplace("strake-lookout", [claim, place = choice_->place(), history = choice_->history()] {
+    try {
+      const auto folder = place && !place->is_new()
+                              ? open_archive(*place).find_child(history_folder_name(history))
+                              : std::nullopt;
+      if (folder && !was_claimed(*folder, claim.term)) mark_as_lacking(*folder, claim.commit + 1);
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the looks report it.
+    }
+    return ArchiveChecked{claim.term};
+  });
+}
+
+std::optional<ArchiveChecked> ArchiveLookout::take_check() {
+  if (!check_ || !check_->ends_within({})) return std::nullopt;
+  const ArchiveChecked checked = check_->result();
+  check_.reset();
+  return checked;
 }
 
 // A log that is behind may name an archive that the cluster has since left.
@@ -93,6 +174,7 @@ void ArchiveLookout::take(const Sighting& sighting, bool log_is_current) {
   if (sighting.refusal && was_only_another_ && log_is_current)
     std::rethrow_exception(sighting.refusal);
   set_lack(sighting.lack);
+  compare(sighting);
   has_judged_ = judges_;
   if (judges_) verdict_ = sighting.verdict;
 }
@@ -122,6 +204,7 @@ void ArchiveLookout::add_problems_to(std::vector<std::string>& problems) const {
   const MutexLock lock(mutex_);
   if (is_primary_) return;
   if (lack_) problems.push_back("the archive is out of reach: " + *lack_);
+  if (place && is_apart_) problems.push_back(why_apart(*place));
   if (problem) problems.push_back(*problem);
   if (place && place->is_new()) {
     problems.push_back(fmt::format(

@@ -7,6 +7,7 @@
 #include "folder/generation.hpp"
 #include "folder/member_file.hpp"
 #include "protocol/failure.hpp"
+#include "runtime/cluster/archive_posts.hpp"
 #include "runtime/listener/stray_clients.hpp"
 
 // What is said on a member's port for other members. The listener proves the database's key by TLS,
@@ -48,7 +49,7 @@ struct UnknownPost {
 
 // A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
 using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState, SentOn,
-                          OldLogin, UnknownPost>;
+                          OldLogin, ArchiveWritten, ArchiveClaimed, ArchiveChecked, UnknownPost>;
 
 // The rest are from commands. Each gets one MembersReply. rights.hpp says who may give which.
 struct AskOverview {};

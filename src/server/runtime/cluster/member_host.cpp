@@ -223,8 +223,6 @@ void MemberHost::open_store(AsMember how) {
   store_.open(how);
 }
 
-void MemberHost::start_serving() { store_.start_serving(); }
-
 void MemberHost::on_lost_commit(const std::string& reason) {
   post([this, reason](Time now) {
     lost_commit_ = reason;
@@ -248,6 +246,12 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
     port_.confirm(from, idle->process);
   } else if (const auto* login = std::get_if<OldLogin>(&post)) {
     keep(*login);
+  } else if (const auto* written = std::get_if<ArchiveWritten>(&post)) {
+    lookout_.hear(*written);
+  } else if (const auto* claim = std::get_if<ArchiveClaimed>(&post)) {
+    lookout_.check(*claim);
+  } else if (const auto* checked = std::get_if<ArchiveChecked>(&post)) {
+    take_check(from, *checked);
   } else {
     background_jobs_.post(
         std::bind_front(&MemberHost::take_archive_state, this, from, std::get<ArchiveState>(post)));
@@ -273,6 +277,7 @@ void MemberHost::share_archive_state() {
     try {
       store_.follow_archive();
       if (!resources_.archive->place()) return;
+      share_written_archive();
       lookout_.look_for_skip();
       const auto state =
           ArchiveState::read(resources_.folder.directory(), file().membership.history);
@@ -388,6 +393,9 @@ void MemberHost::use_first_start(const cluster::Status& status, Time now) {
 
 void MemberHost::consult_archive(const cluster::Status& status, Time now) {
   lookout_.advance(status, self_, [this] { return member_->outline(); }, now);
+  if (const auto checked = lookout_.take_check()) {
+    for (const auto& [name, heard] : heard_) port_.send(name, *checked);
+  }
   member_->on_archive_read(lookout_.is_ahead(), now);
   member_->on_archive_sought(lookout_.wait(), lookout_.lacks_archive(), now);
   const auto could_archive = [](const cluster::MemberStatus& member) {

@@ -40,6 +40,12 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
     Time time;
     Reach reach{.reached = true};
   };
+  // Of this primary's claim to the archive.
+  struct Checks {
+    Term term;
+    cluster::Names awaited;
+    std::shared_ptr<std::promise<void>> done;
+  };
 
   std::uint64_t random() override;
   void note(const std::string& event) override;
@@ -86,6 +92,11 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void share_archive_state();
   void share_client_sent_on();
   void take_archive_state(const cluster::Name& from, const ArchiveState& state);
+
+  // These are in archive_sharing.cpp. The first two are for threads that may wait.
+  void await_checks_of(const ArchiveClaimed& claim);
+  void share_written_archive();
+  void take_check(const cluster::Name& from, const ArchiveChecked& check);
 
   // These are in witnessing.cpp. The first two are for the listener's thread.
   void hear(protocol::Hello hello);
@@ -137,6 +148,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   std::optional<std::string> lost_commit_;                // Found since the store was opened.
   std::vector<OldLogin> old_logins_ = file().old_logins;  // Its file may have yet to get some.
   ArchiveLookout lookout_{resources_.archive, resources_.folder};
+  std::optional<Checks> checks_;
   bool vouch_deferred_ = false;
   bool unchecked_copy_ = false;
   bool unreachable_ = false;

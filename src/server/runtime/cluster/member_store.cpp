@@ -2,6 +2,7 @@
 
 #include "runtime/archive/archive_hooks.hpp"
 #include "runtime/sizing.hpp"
+#include "store/replica/replica.hpp"
 
 namespace strake::server {
 namespace {
@@ -33,7 +34,8 @@ void MemberStore::follow_archive() {
   store_.tail().keep_log(resources_.archive->place().has_value());
 }
 
-void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_archive_changed) {
+void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_archive_changed,
+                        const OnClaimed& on_claimed) {
   follow_archive();
   MutexLock lock(choosing_);
   has_chosen_ = true;
@@ -54,7 +56,11 @@ void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_ar
                        ArchiverThread::Use::succeeding, report_loss);
     archiving_->limit_wait(time_to_leave_archive);
     if (archiving_->has_halted()) return;
-    mark_what_archive_lacks(server_health_->archive(), *archive, store_);
+    ArchiveGate& gate = server_health_->archive();
+    // An archiver that is only slow may yet claim the folder that the standbys see.
+    if (gate.reached() != 0 || gate.is_stuck())
+      on_claimed({store_.replica().log().progress().term, store_.epochs().back().after});
+    mark_what_archive_lacks(gate, *archive, store_);
   }
   core::Settings settings =
       core_settings(resources_.folder.keys(), resources_.lineage, resources_.options.store);

@@ -1,6 +1,7 @@
 #pragma once
 #include "runtime/accounts/account_service.hpp"
 #include "runtime/archive/archiver.hpp"
+#include "runtime/cluster/archive_posts.hpp"
 #include "runtime/serve.hpp"
 #include "runtime/store_threads.hpp"
 #include "store/as_member.hpp"
@@ -39,7 +40,10 @@ class MemberStore {
   // Learns which archive the log names. A standby keeps log for that.
   void follow_archive();
   // `on_archive_changed` is called again and again once the log names another archive.
-  void serve(PrimaryLease& primary_lease, std::function<void()> on_archive_changed);
+  // Nobody is served until `on_claimed` has returned.
+  using OnClaimed = std::function<void(const ArchiveClaimed&)>;
+  void serve(PrimaryLease& primary_lease, std::function<void()> on_archive_changed,
+             const OnClaimed& on_claimed);
   // Both are null until then.
   [[nodiscard]] ServiceHost* service() const { return served_by_; }
   [[nodiscard]] AccountService* account_service() const { return account_service_.get(); }

@@ -114,10 +114,11 @@ std::vector<std::string> problems_in(const cluster::Status& status) {
                                      member.address.name, member.doubt));
     }
     if (member.lacks_archive) {
-      problems.push_back(fmt::format(
-          "{} cannot find the archive, so nothing is archived while it is the primary; check its "
-          "mount and its `archive` setting",
-          member.address.name));
+      problems.push_back(
+          fmt::format("{} cannot find the archive, or has a copy of it, so the archive gets "
+                      "nothing while it is the primary; check its "
+                      "mount and its `archive` setting",
+                      member.address.name));
     }
     if (member.trouble == cluster::Trouble::none) continue;
     problems.push_back(fmt::format("{} is {}: {}", member.address.name,

@@ -96,9 +96,9 @@ void StoreHost::close() {
   });
 }
 
-void StoreHost::start_serving() {
-  in_turn([this] {
-    opened()->serve(owner_, [this] { owner_.tell(&Member::on_archive_changed); });
+void StoreHost::start_serving(MemberStore::OnClaimed on_claimed) {
+  in_turn([this, on_claimed = std::move(on_claimed)] {
+    opened()->serve(owner_, [this] { owner_.tell(&Member::on_archive_changed); }, on_claimed);
     routing_.visit([this](Routing::State& route) {
       route.host = opened()->service();
       route.account_service = opened()->account_service();
@@ -201,6 +201,13 @@ std::vector<std::string> StoreHost::problems() {
 void StoreHost::follow_archive() {
   const MutexLock lock(mutex_);
   if (open_) open_->follow_archive();
+}
+
+ArchiveWritten StoreHost::written_archive() {
+  const MutexLock lock(mutex_);
+  if (service() == nullptr) return {};
+  ArchiveGate& gate = open_->server_health()->archive();
+  return {gate.is_stuck() ? 0 : gate.reached(), open_->store().newest().commit()};
 }
 
 std::optional<DurablePosition> StoreHost::durable_position() {

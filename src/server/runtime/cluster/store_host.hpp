@@ -29,7 +29,7 @@ class StoreHost {
   void close();
   void wake_writer() { opened()->wake_writer(); }
   void wake_indexer() { opened()->wake_indexer(); }
-  void start_serving();
+  void start_serving(MemberStore::OnClaimed on_claimed);
   void resume_serving();
   void warn_clients(const cluster::Address& heir);
   void stop_serving(const std::optional<cluster::Address>& successor);
@@ -48,6 +48,7 @@ class StoreHost {
   [[nodiscard]] bool accepts_account(const protocol::Hello& hello);
   [[nodiscard]] std::vector<std::string> problems();
   void follow_archive();
+  [[nodiscard]] ArchiveWritten written_archive();
   [[nodiscard]] std::optional<DurablePosition> durable_position();
   void note_backup(CommitNumber commit);
   // As `strake status --json`. Nothing if the core does not answer.

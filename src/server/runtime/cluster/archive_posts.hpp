@@ -1,0 +1,24 @@
+#pragma once
+#include "store/log/log_position.hpp"
+
+// What members tell each other to find out whether they share one archive.
+namespace strake::server {
+
+// From the primary, four times a second.
+struct ArchiveWritten {
+  std::uint64_t identity = 0;  // Zero unless it is writing one, and so holds the lock of its end.
+  CommitNumber commit = 0;     // Its newest.
+};
+
+// From a new primary that has claimed its archive or failed to, and has yet to confirm anything.
+struct ArchiveClaimed {
+  Term term;
+  CommitNumber commit = 0;  // Its newest.
+};
+
+// The answer. If the sender's archive lacks that claim, it has been marked.
+struct ArchiveChecked {
+  Term term;
+};
+
+}  // namespace strake::server
