@@ -48,7 +48,7 @@ So the earlier copy cannot obey the one without obeying the other, and no change
 | Keep the secrets that clients show, and send one on | The primary would hold and pass on users' secrets. It would still stop nothing until an old URL had called |
 | Let a client with an old URL ask every address, and prefer the later generation | This is sound, and would mend the reads of a URL that names a live member. It changes each connect, and was not built |
 
-By the rule, a client with an old URL that has reached the cluster stops the copy when it calls there, and so does that machine's anchor or a shared archive. What is left is a new client with an old URL. The README lists it.
+By the rule, a client with an old URL that has reached the cluster stops the copy when it calls there, and so does that machine's anchor or a shared archive. What is left is a new client with an old URL. [Entry 165](165-a-copy-from-before-a-restore.md) has since built the last two options.
 
 ## What held
 

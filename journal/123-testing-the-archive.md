@@ -42,5 +42,5 @@ erase the only record of the old path. Commands now mark too. After that, 101 ra
 - With `archive-required`, a cluster confirmed the commit that was under way when its archive hung (3 of 3). Holding it would need the successor to hold it too. The limits had denied this, and now state it.
 - With `archive-required`, a single server that holds a commit for a hung archive does not answer `archive set`. The manual says to kill it first.
 - An archive that is read-only or hung when it is left, or that a new history never used, cannot know. Only the anchors tell.
-- If all members share one machine, the other members' anchors make a forced member with no archive look like a rehearsal, so that restore still exits with 0. Its status had a problem.
-- A member that has a copy of the archive passes for sound. The true archive is marked only if that member can see it too.
+- If all members share one machine, the other members' anchors make a forced member with no archive look like a rehearsal, so that restore still exits with 0. Its status had a problem. [Since fixed](166-a-copy-of-the-archive.md#two-checks-of-earlier-entries).
+- A member that has a copy of the archive passes for sound. The true archive is marked only if that member can see it too. [Since fixed](166-a-copy-of-the-archive.md).

@@ -99,6 +99,7 @@ These were read up to 475ff644, and not run.
 ## Promises
 
 P1 to P7 and the limits' tables are unchanged. One wait is new: during a backlog, a split waits up to 0.9 s for a holder, and others wait with it. The changelog now says so.
+That wait has since gone again, with "Have a split give way at a holder's grace again" (1be06240), so no wait is new.
 The assumption about operators claimed more for anchors than the limits do, and now refers to them.
 
 ## The new tests, shaken

@@ -43,6 +43,25 @@ def test_after_a_switchover():
     assert (done := restore_after_a_power_cut(cluster)).returncode == INCOMPLETE, done
 
 
+def test_after_a_force_on_a_machine_that_had_all_the_members():
+    cluster = Cluster().form("--archive", Path("archive").resolve())
+    cluster.put("part", "old")
+    succeed(cluster.cli("backup", "backup"))
+    cluster.await_same_commit()
+    cluster.await_anchors(*cluster.machines)
+    forced = cluster.primary()
+    for machine in cluster.machines:
+        machine.kill()
+    succeed(cli("cluster", "force", forced.folder, "--anyway"))
+    forced.flags = []
+    forced.start()
+    cluster.put("part", "confirmed")
+    cluster.await_anchors(forced)
+    forced.kill()
+    done = restore("restored")
+    assert done.returncode == INCOMPLETE and f"at {forced.address}" in done.stderr, done
+
+
 def test_but_one_that_finds_it_archives():
     cluster = served_by_a_joiner_that_names_no_archive(can_archive=True)
     cluster.await_status(lambda status: not status["problems"])

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from machines import Cluster
 
-from harness import succeed
+from harness import another_machine, succeed
 from operating import part_in, restore
 
 
@@ -27,15 +27,24 @@ def serve_after_a_reboot(*, mounted):
         cluster.await_status(lambda status: not status["problems"])
     for machine in *cluster.others(standby), standby:
         machine.kill()
-    return restore("restored")
 
 
 def test_after_a_switchover():
-    done = serve_after_a_reboot(mounted=False)
+    serve_after_a_reboot(mounted=False)
+    for mark in Path("archive").glob("*/*.ahead"):  # As if no member could reach the archive.
+        mark.unlink()
+    done = restore("restored")
     assert (done.returncode, "this machine has served" in done.stderr) == (23, True), done
 
 
+def test_on_another_machine_since_the_standbys_marked_it():
+    serve_after_a_reboot(mounted=False)
+    another_machine()
+    assert (done := restore("restored")).returncode == 23, done
+
+
 def test_but_one_that_had_its_mount_is_whole():
-    done = serve_after_a_reboot(mounted=True)
+    serve_after_a_reboot(mounted=True)
+    done = restore("restored")
     assert done.returncode == 0, done.stderr
     assert part_in("restored") == "confirmed"
