@@ -4,7 +4,6 @@
 
 #include "archive/fence.hpp"
 #include "archive/link.hpp"
-#include "archive/mark.hpp"
 #include "archive/timeline.hpp"
 #include "cluster/peers.hpp"
 #include "folder/errors.hpp"
@@ -25,17 +24,19 @@ void try_to_link(const Folder& folder, const Directory& archive, std::uint64_t h
   }
 }
 
-// A restore then exits with 23, unless it reaches that commit.
-void mark_as_lacking(const Directory& folder, CommitNumber commit) {
-  if (ArchiveMark::read(folder).feared < commit) ArchiveMark{.feared = commit}.write(folder);
+// A restore then warns, unless it gets that far.
+void mark_as_lacking(const Directory& folder, ArchiveMark lacked) {
+  const ArchiveMark found = ArchiveMark::read(folder);
+  lacked.raise(found);
+  if (lacked != found) lacked.write(folder);
 }
 
-// If it has none, it is marked as lacking the commit `lacked`.
-bool look_for_writer(const Directory& archive, std::uint64_t history, CommitNumber lacked) {
+// If it has none, it is marked with `lacked`, unless that is blank.
+bool look_for_writer(const Directory& archive, std::uint64_t history, const ArchiveMark& lacked) {
   try {
     const auto folder = archive.find_child(history_folder_name(history));
     if (folder && has_writer(*folder)) return true;
-    if (folder && lacked > 0) mark_as_lacking(*folder, lacked);
+    if (folder && lacked != ArchiveMark()) mark_as_lacking(*folder, lacked);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next look tries again.
   }
   return false;
@@ -52,7 +53,7 @@ std::string why_apart(const ArchivePlace& place) {
 
 ArchiveLookout::Sighting ArchiveLookout::look(const ArchivePlace& place, const Folder& folder,
                                               std::uint64_t history, std::optional<LogOutline> log,
-                                              CommitNumber lacked) {
+                                              const ArchiveMark& lacked) {
   try {
     require_no_other_archive(place, folder);
     if (!log && place.is_new()) return {};
@@ -115,7 +116,7 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
     if (comparison_ == Comparison::told) comparison_ = Comparison::looking;
     look_.emplace("strake-lookout",
                   std::bind_front(look, *place, folder_, choice_->history(), std::move(log),
-                                  sharing_ == Sharing::apart ? primarys_commit_ : 0));
+                                  sharing_ == Sharing::apart ? primarys_ : ArchiveMark()));
   }
 }
 
@@ -124,7 +125,7 @@ void ArchiveLookout::hear(const ArchiveWritten& written) {
     comparison_ = Comparison::none;
     return;
   }
-  primarys_commit_ = written.commit;
+  primarys_ = {.revision = written.revision, .feared = written.commit};
   if (comparison_ == Comparison::found_no_writer && sharing_ != Sharing::apart) {
     spdlog::error("{}", why_apart(sought_));
     set_sharing(Sharing::apart);
@@ -154,7 +155,8 @@ void ArchiveLookout::check(const ArchiveClaimed& claim) {
       const auto folder = place && !place->is_new()
                               ? open_archive(*place).find_child(history_folder_name(history))
                               : std::nullopt;
-      if (folder && !was_claimed(*folder, claim.term)) mark_as_lacking(*folder, claim.commit + 1);
+      if (folder && !was_claimed(*folder, claim.term))
+        mark_as_lacking(*folder, {.feared = claim.commit + 1});
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the looks report it.
     }
     return ArchiveChecked{claim.term};

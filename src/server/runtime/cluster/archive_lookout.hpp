@@ -1,4 +1,5 @@
 #pragma once
+#include "archive/mark.hpp"
 #include "cluster/messages.hpp"
 #include "cluster/status.hpp"
 #include "net/errand.hpp"
@@ -52,7 +53,7 @@ class ArchiveLookout {
   };
 
   static Sighting look(const ArchivePlace& place, const Folder& folder, std::uint64_t history,
-                       std::optional<LogOutline> log, CommitNumber lacked);
+                       std::optional<LogOutline> log, const ArchiveMark& lacked);
   void take(const Sighting& sighting, bool log_is_current);
   void compare(const Sighting& sighting);
   void set_sharing(Sharing sharing);
@@ -68,7 +69,7 @@ class ArchiveLookout {
   Verdict verdict_ = Verdict::none;
   bool lacks_ = false;
   std::optional<cluster::Address> primary_;
-  CommitNumber primarys_commit_ = 0;
+  ArchiveMark primarys_;  // How far it has gone.
   Comparison comparison_ = Comparison::none;
   Sharing sharing_ = Sharing::unknown;
   std::optional<net::Errand<ArchiveChecked>> check_;

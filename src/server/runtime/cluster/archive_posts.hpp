@@ -8,6 +8,7 @@ namespace strake::server {
 struct ArchiveWritten {
   std::uint64_t identity = 0;  // Zero unless it is writing one, and so holds the lock of its end.
   CommitNumber commit = 0;     // Its newest.
+  std::uint64_t revision = 0;  // Of its accounts.
 };
 
 // From a new primary that has claimed its archive or failed to, and has yet to confirm anything.

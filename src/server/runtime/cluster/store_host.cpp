@@ -207,7 +207,8 @@ ArchiveWritten StoreHost::written_archive() {
   const MutexLock lock(mutex_);
   if (service() == nullptr) return {};
   ArchiveGate& gate = open_->server_health()->archive();
-  return {gate.is_stuck() ? 0 : gate.reached(), open_->store().newest().commit()};
+  return {gate.is_stuck() ? 0 : gate.reached(), open_->store().newest().commit(),
+          mark_of(open_->store().accounts()).revision};
 }
 
 std::optional<DurablePosition> StoreHost::durable_position() {
