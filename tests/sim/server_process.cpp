@@ -104,6 +104,10 @@ void ServerProcess::serve() {
   if (const core::Settings& core = options_.core; core.lineage.generation != 0) {
     members_ = {.signed_lineage = core::sign_lineage(core.lineage, false, core.tls_key)};
   }
+  if (options_.core.is_serving_quorum) {  // A member. Its clients know the others' addresses.
+    members_ = members_.value_or(protocol::Members());
+    members_->in_serving_quorum = true;
+  }
   service_.emplace(options_.core, *store_, static_cast<serving::Host&>(*this), nullptr);
   set_timer(now());
 }

@@ -80,7 +80,7 @@ void Search::on_greeted(Attempt attempt, Time now) { server_of(attempt).greeted 
 void Search::on_members(Attempt attempt, const protocol::Members& members, Time now) {
   Server& sender = server_of(attempt);
   sender.is_member = !members.addresses.empty();
-  sender.serves_alone = members.addresses.size() <= 1;
+  sender.serves_alone = !members.in_serving_quorum && members.addresses.size() <= 1;
   sender.said = members.signed_lineage;
   sender.last_lineage = sender.said.lineage;
   // A list that a quorum has outranked is not held against its next founding.
