@@ -8,28 +8,26 @@ namespace {
 
 // The replies to a visit's messages wait until it ends.
 constexpr std::size_t most_in_a_visit = 8;
-// So that a flood of other messages starves no update.
-constexpr unsigned most_to_pass = 16;
-
-bool only_opens(const protocol::ClientMessage& message) {
-  return !message.disclosure.begun.empty() &&
-         std::holds_alternative<protocol::Fetch>(message.request);
-}
 
 }  // namespace
 
 void CoreGate::submit(Session& session, protocol::MessageNumber number,
-                      protocol::ClientMessage message, bool awaited) {
+                      protocol::ClientMessage&& message) {
   session.begin_message();
-  const bool gives_way = !awaited && only_opens(message);
+  const bool feigned = host_.keeps_core_busy();
+  if (!feigned && enter_if_idle()) {
+    Visit visit{.caller = &session};
+    const core::Core::Effects effects = inside(
+        visit, [&]() STRAKE_REQUIRES(latch_) { run(session, number, message, host_.now()); });
+    traffic_.core_waits.add({});
+    carry_out(visit, effects);
+    return session.finish_message(number, message.disclosure);
+  }
   Line parked;
   parked.push_back({session.shared_from_this(), number, std::move(message), host_.now()});
-  const bool feigned = host_.keeps_core_busy();
   {
     const Latched latched(parked_latch_);
-    if (gives_way) openers_[&session] = parked.begin();
-    Line& line = gives_way ? opening_ : continuing_;
-    line.splice(line.end(), parked);
+    parked_.splice(parked_.end(), parked);
     if (visitors_ > 0) return;
     if (!feigned) ++visitors_;
   }
@@ -38,6 +36,12 @@ void CoreGate::submit(Session& session, protocol::MessageNumber number,
 
 void CoreGate::submit(Forced forced) {
   const bool feigned = host_.keeps_core_busy();
+  if (!feigned && enter_if_idle()) {
+    Visit visit{.runs_messages = false};
+    return carry_out(visit, inside(visit, [&]() STRAKE_REQUIRES(latch_) {
+                       core_.on_forced(std::move(forced), host_.now());
+                     }));
+  }
   {
     const Latched latched(parked_latch_);
     forced_.push_back(std::move(forced));
@@ -45,6 +49,13 @@ void CoreGate::submit(Forced forced) {
     if (!feigned) ++visitors_;
   }
   feigned ? host_.set_timer(host_.now()) : run_some({.runs_messages = false});
+}
+
+bool CoreGate::enter_if_idle() {
+  const Latched latched(parked_latch_);
+  if (visitors_ > 0 || !parked_.empty() || !forced_.empty()) return false;
+  ++visitors_;
+  return true;
 }
 
 void CoreGate::help() {
@@ -58,11 +69,7 @@ void CoreGate::help() {
 }
 
 void CoreGate::run_some(Visit visit) {
-  {
-    const Latched latched(latch_);
-    end_visit(visit);
-  }
-  carry_out(visit);
+  carry_out(visit, inside(visit, [] {}));
 }
 
 void CoreGate::announce_visit() {
@@ -73,43 +80,25 @@ void CoreGate::announce_visit() {
 void CoreGate::run_callers_message(Visit& visit) {
   if (visit.caller == nullptr || !visit.caller->has_message()) return;
   parked_latch_.lock();
-  visit.run.splice(visit.run.end(), continuing_);
-  visit.run.splice(visit.run.end(), opening_);
-  openers_.clear();
+  visit.run.splice(visit.run.end(), parked_);
   parked_latch_.unlock();
   for (Parked& parked : visit.run) run(parked);
 }
 
-bool CoreGate::take_next(Line& run) {
-  const bool opens = continuing_.empty() || (!opening_.empty() && passed_++ == most_to_pass);
-  Line& line = opens ? opening_ : continuing_;
-  if (line.empty()) return false;
-  if (opens) {
-    passed_ = 0;
-    openers_.erase(line.front().session.get());
-  }
-  run.splice(run.end(), line, line.begin());
-  return true;
-}
-
-void CoreGate::hasten(const Session& session) {
-  const Latched latched(parked_latch_);
-  const auto opener = openers_.find(&session);
-  if (opener == openers_.end()) return;
-  probe<"parked message hastened">();
-  continuing_.splice(continuing_.end(), opening_, opener->second);
-  openers_.erase(opener);
-}
-
 void CoreGate::run(Parked& parked) {
   const Time now = host_.now();
-  const coherence::SessionId session = parked.session->holder().id;
-  try {
-    core_.on_message(session, parked.number, parked.message, now);
-  } catch (const coherence::Violation& violation) {
-    core_.on_violation(session, violation, now);
-  }
+  run(*parked.session, parked.number, parked.message, now);
   traffic_.core_waits.add(now - parked.since);
+}
+
+void CoreGate::run(const Session& session, protocol::MessageNumber number,
+                   protocol::ClientMessage& message, Time now) {
+  const coherence::SessionId id = session.holder().id;
+  try {
+    core_.on_message(id, number, message, now);
+  } catch (const coherence::Violation& violation) {
+    core_.on_violation(id, violation, now);
+  }
 }
 
 void CoreGate::run_forced() {
@@ -119,30 +108,31 @@ void CoreGate::run_forced() {
   for (Forced& forced : states) core_.on_forced(std::move(forced), host_.now());
 }
 
-void CoreGate::end_visit(Visit& visit) {
+core::Core::Effects CoreGate::end_visit(Visit& visit) {
   for (parked_latch_.lock();; parked_latch_.lock()) {
     if (!forced_.empty()) {
       parked_latch_.unlock();
       run_forced();
     } else if (visit.runs_messages && visitors_ == 1 && visit.run.size() < most_in_a_visit &&
-               take_next(visit.run)) {
+               !parked_.empty()) {
+      visit.run.splice(visit.run.end(), parked_, parked_.begin());
       parked_latch_.unlock();
       run(visit.run.back());
     } else {
       break;
     }
   }
-  const bool deserted = --visitors_ == 0 && !(continuing_.empty() && opening_.empty());
+  const bool deserted = --visitors_ == 0 && !parked_.empty();
   if (deserted != deserted_) deserted_ = deserted;
   parked_latch_.unlock();
-  visit.effects = core_.take_effects();
-  const Time due = visit.effects.timer;
+  core::Core::Effects effects = core_.take_effects();
+  const Time due = effects.timer;
   if (due < std::exchange(timer_, due)) visit.timer = due;
   if (deserted) visit.timer = host_.now();
+  return effects;
 }
 
-void CoreGate::carry_out(const Visit& visit) {
-  const core::Core::Effects& effects = visit.effects;
+void CoreGate::carry_out(const Visit& visit, const core::Core::Effects& effects) {
   if (visit.timer) host_.set_timer(*visit.timer);
   if (effects.halt) effects.replaced ? host_.on_replaced(*effects.halt) : host_.halt(*effects.halt);
   for (const auto& [peer, reason] : effects.ousted) host_.note_ousted(peer, reason);
@@ -152,7 +142,6 @@ void CoreGate::carry_out(const Visit& visit) {
   }
   for (const auto& woken : effects.woken) {
     const auto session = std::static_pointer_cast<Session>(woken.lock());
-    if (session && session->has_message()) hasten(*session);
     if (session && session.get() != visit.caller) session->wake();
   }
   if (effects.slow_commit && host_services_ != nullptr)
