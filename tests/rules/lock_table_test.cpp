@@ -145,7 +145,8 @@ TEST_F(Locks, TwoSixHoldersAreFoundDeadlockedAsTheyCertify) {
 
 TEST_F(Locks, ACertifierThatIsBetweenSlicesDoesNotComeToLocksThatItHasLost) {
   for (PageId page = 1; page <= 3; ++page) {
-    ASSERT_TRUE(table.acquire(a, Granule::of(page), Lock::of(Mode::s), {}));
+    for (Locker* reader : {&a, &b})
+      ASSERT_TRUE(table.acquire(*reader, Granule::of(page), Lock::of(Mode::s), {}));
   }
   ASSERT_FALSE(table.await_certification(a, 1));
   for (PageId page = 1; page <= 3; ++page) table.revoke(a, Granule::of(page));
@@ -175,6 +176,55 @@ TEST_F(Locks, ALenientWriterThatTakesMoreWakesTheReadersThatMayNowPass) {
   ASSERT_TRUE(write(a, 1));
   EXPECT_THAT(table.take_woken(), testing::Contains(c.id()));
   EXPECT_TRUE(read());
+}
+
+TEST_F(Locks, OnAPageKeepTheirDatesWhenASecondLockerComes) {
+  using namespace std::chrono_literals;
+  const Granule page = Granule::of(PageId{3});
+  for (Serial serial = 0; serial < 6; serial += 2) {
+    ASSERT_TRUE(table.acquire(a, page, Lock::writing(ObjectSet(serial)), Time(serial * 10ms)));
+  }
+  ASSERT_FALSE(table.acquire(b, page, Lock::writing(ObjectSet(2)), Time(1s)));
+  EXPECT_EQ(LockTable::watch(b).at(0).held_since, Time(20ms));
+}
+
+TEST_F(Locks, OnAPageAreTheSameHoweverManyGrantsMadeThemAndWhoeverElseCame) {
+  for (Serial grants = 1; grants < 80; ++grants) {
+    const Granule page = Granule::of(PageId{grants});
+    Lock all;
+    for (Serial i = 0; i < grants; ++i) {
+      const ObjectSet object(i * 7 % 100);
+      const Lock more = i % 3 == 2 ? Lock::writing(object) : Lock::reading(object);
+      all.add(more);
+      ASSERT_TRUE(table.acquire(a, page, more, {}));
+    }
+    EXPECT_EQ(table.lock_of(a, page), all);
+    EXPECT_EQ(a.runs(), all.runs());
+    ASSERT_TRUE(table.acquire(b, page, Lock::reading(ObjectSet(1000)), {}));
+    EXPECT_EQ(table.lock_of(a, page), all);
+    EXPECT_EQ(a.runs(), all.runs());
+    EXPECT_EQ(a.lock_count(), 1U);
+    table.revoke(a, page);
+  }
+}
+
+TEST_F(Locks, ThatNobodyHadSeenKeepOnlyTheirWritesOnceInTheLog) {
+  const Granule read_only = Granule::of(PageId{3});
+  const Granule page = Granule::of(PageId{4});
+  const ObjectSet read(1);
+  const ObjectSet written(2);
+  for (const Granule one : {read_only, page})
+    ASSERT_TRUE(table.acquire(a, one, Lock::reading(read), {}));
+  ASSERT_TRUE(table.acquire(a, page, Lock::writing(written), {}));
+  table.await_certification(a);
+  table.certify(a);
+  table.release_reads(a);
+
+  for (const Granule one : {read_only, page})
+    EXPECT_TRUE(table.acquire(b, one, Lock::writing(read), {}));
+  table.await_certification(b);
+  EXPECT_FALSE(LockTable::blocked(b));
+  EXPECT_FALSE(table.acquire(c, page, Lock::reading(written), {}));
 }
 
 }  // namespace

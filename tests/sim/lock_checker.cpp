@@ -13,12 +13,6 @@ bool is_logged(const core::Transaction& update) {
   return update.phase == core::Transaction::Phase::logged;
 }
 
-// Its read locks go as it gets its number.
-bool has_number(const core::Transaction& update) {
-  const core::Lock* top = update.lock_on(Granule{});
-  return is_logged(update) && (top == nullptr || top->read.empty());
-}
-
 FileId file_of(const core::Parts& core, PageId page) {
   return core.space.exists(extent_of(page)) ? core.space[extent_of(page)].file : FileId{~0U};
 }
@@ -27,8 +21,8 @@ bool has_locked(const core::Parts& core, const core::Transaction& update, PageId
                 const ObjectSet& objects) {
   const std::array granules{Granule::of(page), Granule::of(file_of(core, page)), Granule{}};
   return objects.empty() || std::ranges::any_of(granules, [&](Granule granule) {
-           const core::Lock* held = update.lock_on(granule);
-           return held != nullptr && held->read.objects.contains(objects);
+           const auto held = core.transactions.locks().lock_of(update, granule);
+           return held && held->read.objects.contains(objects);
          });
 }
 
@@ -107,7 +101,8 @@ std::optional<std::string> LockChecker::check(const core::Parts& core) {
   auto known = std::exchange(updates_, {});
   for (const auto& [id, update] : core.transactions.all()) {
     auto found = known.extract({update->session, update->key});
-    if (found.empty() || has_number(*update)) continue;
+    // Its read locks go as it gets its number.
+    if (found.empty() || (is_logged(*update) && update->has_released_reads())) continue;
     if (const auto breach = found.mapped().breach(core, *update))
       return fmt::format("update {} of session {} {}", update->key, update->session, *breach);
     updates_.insert(std::move(found));

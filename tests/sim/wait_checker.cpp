@@ -45,7 +45,7 @@ std::string WaitChecker::describe(const Transaction& update) {
     if (!wait.lock.certified || wait.listed) add("awaits", wait.entry->granule, wait.lock);
   }
   for (const auto& [granule, hold] : update.holds_) {
-    if (hold->entry != nullptr && !hold->entry->queue.empty()) add("holds", granule, hold->lock);
+    if (!hold->entry->queue.empty()) add("holds", granule, hold->lock);
   }
   return text;
 }

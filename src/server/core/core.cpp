@@ -142,7 +142,7 @@ struct Core::State : Parts {
   // The part that does not pass when its transactions end. The sizes are estimates.
   [[nodiscard]] std::size_t lasting_weight_of(const Session& session) const {
     const std::size_t entries =
-        claims.ranges_of(session.id) + session.own_fences + session.logged.iterative_size();
+        claims.ranges_of(session.id) + session.own_fences + session.logged.runs();
     return entries * entry_weight;
   }
 
@@ -203,14 +203,16 @@ struct Core::State : Parts {
   // S6: the limits on one session would add up to too much.
   void weigh(Session& session, Time now) {
     if (!session.open) return;
-    // No other session's end would make more room than this.
-    abort_what_cannot_fit(session, room_alone());
-    set_weight(session, weight_of(session));
-    if (drawn > settings.session_pool || weight > 2 * settings.session_pool) {
-      // The others were weighed at their last messages, and their transactions may have ended.
-      for (const auto& [id, other] : sessions.connected()) {
-        set_weight(*other, std::min(other->weight, weight_of(*other)));
-      }
+    std::size_t bytes = weight_of(session);
+    if (bytes > room_alone()) {  // No other session's end would make more room than this.
+      abort_what_cannot_fit(session, room_alone());
+      bytes = weight_of(session);
+    }
+    set_weight(session, bytes);
+    if (drawn <= settings.session_pool && weight <= 2 * settings.session_pool) return;
+    // The others were weighed at their last messages, and their transactions may have ended.
+    for (const auto& [id, other] : sessions.connected()) {
+      set_weight(*other, std::min(other->weight, weight_of(*other)));
     }
     keep_within(session, drawn, settings.session_pool, &Session::drawn, now);
     // Nor may the shares add up to more than a second pool.
@@ -366,6 +368,7 @@ void Core::on_message(SessionId id, MessageNumber number, protocol::ClientMessag
   State& core = *state_;
   Session* session = core.open_session(id);
   if (session == nullptr) return;
+  session->summary = session->mailbox().summary();
   if (std::holds_alternative<protocol::Goodbye>(message.request)) {
     core.say_goodbye(*session, now);
   } else {
@@ -451,7 +454,7 @@ Core::Effects Core::take_effects() {
           .timer = core.next_timer(),
           .slow_commit = core.committer.take_slow_commit(),
           .ousted = std::exchange(core.ousted, {}),
-          .spent = core.committer.take_spent()};
+          .spent = core.transactions.take_spent()};
 }
 
 const std::atomic<PageId>& Core::page_limit() const { return state_->space.page_limit(); }

@@ -4,7 +4,7 @@
 #include <limits>
 #include <memory>
 
-#include "core/sessions/sessions.hpp"
+#include "core/transactions/transactions.hpp"
 
 namespace strake::core {
 
@@ -39,7 +39,7 @@ class Core {
     Time timer = never;                      // When on_timer() is next due.
     std::optional<std::string> slow_commit;  // A line for the log.
     std::vector<Ousted> ousted;              // Likewise.
-    std::vector<Redo> spent;                 // To be freed, which takes a while.
+    Transactions::Spent spent;               // To be freed, which takes a while.
   };
 
   Core(Settings settings, Store& store, coherence::VisibleState& visible,

@@ -20,8 +20,9 @@ void start(const Exchange& exchange, protocol::Begin& begin, bool enclosed) {
   require_distinct(begin.expected, &PageObjects::page);
   for (const PageObjects& read : begin.expected)
     require(read.objects.ranges().size() <= limits::expected_ranges, "it expects too many reads");
-  core.transactions.expect(transaction, std::move(begin.expected));
-  if (begin.queues) queue_rerun(core, transaction, begin.last_loss);
+  if (!begin.expected.empty())
+    core.transactions.expect(transaction, std::move(begin.expected), now);
+  if (begin.queues) queue_rerun(core, transaction, begin.last_loss, now);
   reserve(exchange, transaction, std::move(begin.reserved));
 }
 
@@ -42,17 +43,16 @@ void lock_writes(const Exchange& exchange, Transaction& transaction,
   Parts& core = exchange.core;
   if (written.empty()) return;
   if (!exchange.may_write()) return core.transactions.abort(transaction, read_only_account());
-  Transaction::Step step;
-  for (auto& [page, objects] : written) {
+  Wishes wishes;
+  for (const auto& [page, objects] : written) {
     if (const auto claimed = core.claims.obstacle(transaction.session, page, objects)) {
       return core.transactions.abort(transaction, *claimed);
     }
-    if (objects.empty()) continue;
-    step.wanted.push_back({Granule::of(page), Lock::writing(std::move(objects))});
+    if (!objects.empty()) wishes.all.push_back({.page = page, .write = &objects});
   }
   transaction.wrote = true;
   // If they are too many, its commit will ask for them again, and can be refused.
-  std::ignore = core.transactions.add_step(transaction, std::move(step));
+  std::ignore = core.transactions.lock(transaction, wishes, exchange.now);
 }
 
 }  // namespace
@@ -79,7 +79,6 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
             "its reads are out of order");
     Transaction* transaction = exchange.running(progress.key);
     if (transaction == nullptr) continue;  // C6: one that has lost takes no more locks.
-    transaction->warm();
     if (!core.transactions.verify_reads(*transaction, progress.read)) continue;
     if (!core.adoptions.adopt(*transaction, progress.adopted, now)) continue;
     if (commit != nullptr && commit->key == progress.key && transaction->parts.empty()) {

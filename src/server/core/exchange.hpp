@@ -13,7 +13,7 @@ using coherence::Violation;
 // Each repeat would cost as much as all that came before it.
 template <class Entry, class Name>
 void require_distinct(const std::vector<Entry>& entries, Name Entry::* name) {
-  if (entries.size() < 2) return;
+  if (std::ranges::adjacent_find(entries, std::greater_equal(), name) == entries.end()) return;
   SmallVector<Name, 32> names;
   for (const Entry& entry : entries) names.push_back(entry.*name);
   std::ranges::sort(names);

@@ -14,7 +14,6 @@ struct Traffic {
   std::atomic<std::uint64_t> messages_sent = 0;
   std::atomic<std::uint64_t> pages_sent = 0;
   SharedLatencies core_waits;
-  SharedLatencies fetch_locks;
   SharedLatencies fetch_memory;
   SharedLatencies fetch_disk;
   SharedLatencies fetch_scan;
@@ -57,6 +56,7 @@ struct Parts {
   std::optional<Dismissal> dismissal;  // By the message that is being dispatched.
   std::vector<Requester> status_requesters;
   HashMap<std::string, std::size_t> fences;  // On other sessions' ids, by the account that asked.
+  Latencies fetch_locks;
   Traffic traffic;
 };
 

@@ -2,6 +2,11 @@
 
 namespace strake::core {
 
+void answer_locked(Parts& core, Requester requester, protocol::Fetch&& fetch, Duration waited) {
+  core.fetch_locks.add(waited);
+  core.sessions.reply_with(requester, coherence::Gathering{std::move(fetch), core.visible.pin()});
+}
+
 void run_transaction(Parts& core, Transaction& transaction, Time now) {
   while (!transaction.steps.empty()) {
     if (!core.transactions.acquire(transaction, now)) return;
@@ -10,9 +15,7 @@ void run_transaction(Parts& core, Transaction& transaction, Time now) {
     transaction.steps.pop_front();
     const Requester requester{transaction.session, step.request};
     if (auto* fetch = std::get_if<protocol::Fetch>(&step.then)) {
-      core.traffic.fetch_locks.add(waited);
-      core.sessions.reply_with(requester,
-                               coherence::Gathering{std::move(*fetch), core.visible.pin()});
+      answer_locked(core, requester, std::move(*fetch), waited);
     } else if (const auto* list = std::get_if<protocol::ListPages>(&step.then)) {
       core.sessions.reply(requester,
                           core.occupancy.list(list->file, core.publisher.witness().commit));

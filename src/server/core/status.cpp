@@ -15,7 +15,7 @@ Report::Report(const Parts& core, Time now)
       time_of_day(core.store.time_of_day()),
       callback_delays(core.callbacks.delays()),
       core_waits(core.traffic.core_waits.sum()),
-      fetch_locks(core.traffic.fetch_locks.sum()),
+      fetch_locks(core.fetch_locks),
       fetch_memory(core.traffic.fetch_memory.sum()),
       fetch_disk(core.traffic.fetch_disk.sum()),
       fetch_scan(core.traffic.fetch_scan.sum()),

@@ -9,7 +9,7 @@ ObjectSet to_lock_for_writing(const Exchange& exchange, Transaction& transaction
   const auto& [core, session, requester, now] = exchange;
   if (for_update) return request.objects;
   // An update within another must not come to wait for it, and housekeeping locks what it needs.
-  if (core.contested.empty() || request.objects.is_all() || transaction.yields ||
+  if (!core.contested.has_any(request.page) || request.objects.is_all() || transaction.yields ||
       !transaction.outer.empty()) {
     return {};
   }
@@ -21,12 +21,12 @@ ObjectSet to_lock_for_writing(const Exchange& exchange, Transaction& transaction
   return turns;
 }
 
-void queue_rerun(Parts& core, Transaction& transaction, ObjectId last_loss) {
+void queue_rerun(Parts& core, Transaction& transaction, ObjectId last_loss, Time now) {
   if (last_loss == ObjectId{} || transaction.yields) return;
   probe<"rerun queued">();
   // If its session has too many locks, it runs without queueing.
   std::ignore = core.transactions.add_step(
-      transaction, {.wanted = {{Granule::near(last_loss), Lock::of(Mode::x)}}});
+      transaction, {.wanted = {{Granule::near(last_loss), Lock::of(Mode::x)}}}, now);
 }
 
 void reserve(const Exchange& exchange, Transaction& transaction,
@@ -45,7 +45,8 @@ void reserve(const Exchange& exchange, Transaction& transaction,
     if (!lock.write.empty()) transaction.reserved_writes[page] = lock.write.objects;
     step.wanted.push_back({Granule::of(page), std::move(lock)});
   }
-  transaction.reserved = exchange.core.transactions.add_step(transaction, std::move(step));
+  transaction.reserved =
+      exchange.core.transactions.add_step(transaction, std::move(step), exchange.now);
 }
 
 void give_up_unused_writes(Parts& core, Transaction& transaction) {
@@ -56,7 +57,7 @@ void give_up_unused_writes(Parts& core, Transaction& transaction) {
       *objects = objects->without(redo.changed());
   });
   for (const auto& [page, objects] : unused) {
-    if (transaction.lock_on(Granule::of(page)) != nullptr)
+    if (core.transactions.locks().holds(transaction, Granule::of(page)))
       core.transactions.locks().demote(transaction, page, objects);
   }
 }
@@ -66,11 +67,12 @@ void learn_from_end(Parts& core, const Transaction& transaction, Time now) {
   const SessionId session = transaction.session;
   std::vector<ObjectId> only_read = transaction.contested;
   transaction.for_each_page([&](const PageRedo& redo) {
+    if (!core.contested.has_any(redo.page)) return;
     const ObjectSet written = core.contested.among(redo.page, redo.objects);
     if (written.empty()) return;
     core.contested.note_writes(session, redo.page, written, now);
     for_each_id(redo.page, core.contested.turns_for(session, redo.page, written, now),
-                [&](ObjectId id) { core.sessions.find(session)->mailbox().post_contested(id); });
+                [&](ObjectId id) { transaction.owner.mailbox().post_contested(id); });
     for_each_id(redo.page, written, [&](ObjectId id) { std::erase(only_read, id); });
   });
   for (const ObjectId id : only_read) core.contested.note_mere_read(session, id);

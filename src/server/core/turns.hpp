@@ -11,7 +11,7 @@ namespace strake::core {
 // Updates that keep losing their writes in one neighbourhood run one at a time. A crowd that reads
 // many objects and writes a few would otherwise deadlock in ever new ways, and do less the larger
 // it grew.
-void queue_rerun(Parts& core, Transaction& transaction, ObjectId last_loss);
+void queue_rerun(Parts& core, Transaction& transaction, ObjectId last_loss, Time now);
 
 // Has a rerun lock all that its last attempt used, before any of its requests is answered.
 void reserve(const Exchange& exchange, Transaction& transaction,

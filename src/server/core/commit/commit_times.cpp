@@ -21,8 +21,8 @@ protocol::CommitWaits CommitTimes::record(Transaction& transaction, CommitNumber
   timeline.enter(none, now);
   protocol::CommitWaits waits{timeline.spent(locks), timeline.spent(callbacks),
                               timeline.spent(room), timeline.spent(log)};
-  if (const Timeline::Obstacle& worst = timeline.worst(); worst.session != 0) {
-    waits.waited_for = sessions_.name(worst.session, worst.label);
+  if (const Timeline::Obstacle* worst = timeline.worst()) {
+    waits.waited_for = sessions_.name(worst->session, worst->label);
   }
   histograms_.locks.add(waits.locks);
   histograms_.callbacks.add(waits.callbacks);

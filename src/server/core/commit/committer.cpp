@@ -84,8 +84,8 @@ Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
 
 std::optional<Failure> Committer::refusal(const Transaction& transaction, const Redo& part,
                                           Time now) const {
-  const Session& writer = *sessions_.find(transaction.session);
-  if (auto refused = refusal_of_part(writer, transaction, part, space_, claims_)) return refused;
+  if (auto refused = refusal_of_part(transaction.owner, transaction, part, space_, claims_))
+    return refused;
   const Queue& queue = store_.is_large(leading_bytes(transaction, part.size())) ? large_ : small_;
   if (!queue.empty() && now - queue.front().since > settings_.longest_throttle) {
     probe<"commit refused under load">();
@@ -166,14 +166,13 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   if (!add_part(transaction, std::move(commit.last_part), now)) return false;
   if (transaction.parts.empty()) transaction.parts.emplace_back();
 
-  Transaction::Step step;
-  transaction.for_each_page([&](const PageRedo& redo) { transaction.pages.push_back(redo.page); });
-  step.wanted.reserve(transaction.pages.size());
+  Wishes wishes;
   transaction.for_each_page([&](const PageRedo& redo) {
-    step.wanted.push_back({Granule::of(redo.page), Lock::to_commit(redo)});
+    transaction.pages.push_back(redo.page);
+    wishes.all.push_back(Wish::to_commit(redo));
   });
   transaction.stop_dating_grants();
-  if (transactions_.add_step(transaction, std::move(step))) return true;
+  if (transactions_.lock(transaction, wishes, now)) return true;
   transactions_.abort(transaction, too_many_locks());
   return false;
 }
@@ -229,10 +228,12 @@ bool Committer::ready(Transaction& transaction, Time now) {
   } else if (const auto page = std::exchange(transaction.unsettled, std::nullopt)) {
     timeline.blame({callbacks_.last_to_answer(*page)});
   }
-  transactions_.set_bar(transaction, settled, now);
-  // Every answer may wake it, and it would gain nothing by overruling readers before the last.
-  if ((settled || transaction.search_for_deadlock) && !transactions_.outwait(transaction, now))
-    return false;
+  if (!settled || transaction.relented || LockTable::blocked(transaction)) {
+    transactions_.set_bar(transaction, settled, now);
+    // Every answer may wake it, and it would gain nothing by overruling readers before the last.
+    if ((settled || transaction.search_for_deadlock) && !transactions_.outwait(transaction, now))
+      return false;
+  }
   // Unless it enters the log at once, it waits for room there.
   timeline.enter(settled ? Timeline::Stage::room : Timeline::Stage::callbacks, now);
   return settled;
@@ -272,8 +273,8 @@ Ruling Committer::admit(Transaction& transaction) {
         "the server requires its archive, which is stuck or behind; see `strake status`"};
   }
   if (transaction.revision) {
-    return revisions_.rule_on(transaction, sessions_.find(transaction.session)->peer,
-                              last_commit_ + 1, deferred_.partly_logged());
+    return revisions_.rule_on(transaction, transaction.owner.peer, last_commit_ + 1,
+                              deferred_.partly_logged());
   }
   Admission admission = Admission::granted;
   for (const Redo& part : transaction.parts) {
@@ -295,10 +296,10 @@ Ruling Committer::admit(Transaction& transaction) {
 }
 
 bool Committer::enter_log(Transaction& transaction, Time now) {
-  Session& session = *sessions_.find(transaction.session);
+  Session& session = transaction.owner;
   const std::uint64_t sequence = transaction.commit_id.sequence;
   std::optional<Failure> failure;
-  if (boost::icl::contains(session.logged, sequences::ordinal(session.id, sequence))) {
+  if (session.logged.contains(sequences::ordinal(session.id, sequence))) {
     failure = {Cause::misuse, "that transaction id has already committed; take a new one"};
   } else if (session.fenced.contains(sequence)) {
     failure = settled_as_aborted();
@@ -348,8 +349,7 @@ void Committer::plan_handover(const Transaction& transaction, Time now) {
   successor_ = next->id();
   const Transaction& successor = *transactions_.find(successor_);
   const bool must_travel = successor.phase == Phase::running;
-  handover.expect(last_commit_ + 1,
-                  must_travel ? sessions_.find(successor.session)->round_trip : Duration{});
+  handover.expect(last_commit_ + 1, must_travel ? successor.owner.round_trip : Duration{});
 }
 
 void Committer::admit_throttled(Time now) {
@@ -423,7 +423,7 @@ LogPosition Committer::log_accounts(const AccountRecord& record) {
 
 bool Committer::may_be_logging_for(std::string_view account) const {
   return std::ranges::any_of(deferred_.partly_logged(), [&](const Transaction* transaction) {
-    return sessions_.find(transaction->session)->peer.account == account;
+    return transaction->owner.peer.account == account;
   });
 }
 
@@ -473,7 +473,6 @@ void Committer::announce(Transaction& transaction, CommitNumber commit, Time now
 
 void Committer::finish(Transaction& transaction) {
   publisher_.send_news(transaction.session);
-  std::ranges::move(transaction.parts, std::back_inserter(spent_));
   transactions_.end(transaction);
   ++commits_;
 }

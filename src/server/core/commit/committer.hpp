@@ -54,8 +54,6 @@ class Committer {
   [[nodiscard]] bool take_appended() {
     return std::exchange(reported_, deferred_.appended()) != deferred_.appended();
   }
-  // The redo of the commits that have become visible since the last call.
-  [[nodiscard]] std::vector<Redo> take_spent() { return std::exchange(spent_, {}); }
 
   void on_forced(Forced forced, Time now);
   void on_timer(Time now);
@@ -123,7 +121,6 @@ class Committer {
   std::deque<Part> unforced_;
   DeferredReplies deferred_;
   LogPosition reported_ = 0;
-  std::vector<Redo> spent_;
   Queue small_;
   Queue large_;
   std::deque<SmallRecord> small_records_;

@@ -34,6 +34,7 @@ void ContestedObjects::Record::add_writer(SessionId session) {
 void ContestedObjects::note_loss(SessionId session, ObjectId id, Time now) {
   if (objects_.size() >= capacity_ && !objects_.contains(id)) return;
   Record& record = objects_[id];
+  pages_.insert(page_of(id));
   if (record.until <= now) record = {};
   record.evidence = std::min(record.evidence + 1, most_evidence);
   record.until = now + memory;
@@ -82,6 +83,8 @@ void ContestedObjects::forget_calm(Time now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + memory / 4;
   std::erase_if(objects_, [&](const auto& entry) { return entry.second.until <= now; });
+  pages_.clear();
+  for (const auto& [id, record] : objects_) pages_.insert(page_of(id));
 }
 
 }  // namespace strake::core

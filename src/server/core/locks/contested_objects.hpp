@@ -35,6 +35,7 @@ class ContestedObjects {
   void note_mere_read(SessionId session, ObjectId object);
 
   [[nodiscard]] bool empty() const { return objects_.empty(); }
+  [[nodiscard]] bool has_any(PageId page) const { return pages_.contains(page); }
   void forget_calm(Time now);
 
  private:
@@ -49,6 +50,7 @@ class ContestedObjects {
 
   std::size_t capacity_;
   std::map<ObjectId, Record> objects_;
+  HashSet<PageId> pages_;  // Of those.
   Time next_sweep_;
 };
 

@@ -49,12 +49,6 @@ Lock Lock::of(Mode mode) {
   return {none, whole, true};
 }
 
-Lock Lock::to_commit(const PageRedo& redo) {
-  Lock lock = writing(redo.changed());
-  if (redo.adds) lock.only_adds = std::make_shared<ObjectSet>(added_to_by(redo));
-  return lock;
-}
-
 bool Lock::covers(const Lock& other) const {
   return contains(read, other.read) && contains(write, other.write) &&
          (!only_adds || !only_adds->overlap(exclusive(other)));
@@ -71,6 +65,21 @@ void Lock::add(const Lock& other) {
   widen(write, other.write);
   certified |= other.certified;
   bars_readers |= other.bars_readers;
+}
+
+Wish Wish::to_commit(const PageRedo& redo) {
+  static const ObjectSet all = ObjectSet::all();
+  return {.page = redo.page,
+          .write = redo.clears ? &all : &redo.objects,
+          .adds = redo.adds ? &redo : nullptr};
+}
+
+Lock Wish::lock() const {
+  Lock lock;
+  if (read != nullptr) lock.read.objects = *read;
+  if (write != nullptr) lock.write.objects = *write;
+  if (adds != nullptr) lock.only_adds = std::make_shared<ObjectSet>(added_to_by(*adds));
+  return lock;
 }
 
 std::optional<Serial> conflict(const Lock& one, const Lock& other) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/containers.hpp"
 #include "model/redo.hpp"
 
 namespace strake::core {
@@ -47,7 +48,6 @@ struct Lock {
   [[nodiscard]] static Lock writing(ObjectSet objects) {
     return {.write = {false, std::move(objects)}};
   }
-  [[nodiscard]] static Lock to_commit(const PageRedo& redo);
 
   // The lock that the granules above this one need.
   [[nodiscard]] Lock intention() const { return {{!read.empty()}, {!write.empty()}}; }
@@ -59,8 +59,31 @@ struct Lock {
     return std::max(read.objects.ranges().size(), write.objects.ranges().size());
   }
   // About what it takes to hold it, or to wait for it.
-  [[nodiscard]] std::size_t weight() const { return 288 + 32 * runs(); }
+  [[nodiscard]] std::size_t weight() const { return weight_of(runs()); }
+  [[nodiscard]] static std::size_t weight_of(std::size_t runs) { return 288 + 32 * runs; }
   bool operator==(const Lock&) const = default;
+};
+
+// A lock that is wanted on a page. It only points at its objects, so it costs nothing to make.
+struct Wish {
+  PageId page = 0;
+  bool first = false;  // Once it is granted: it was the locker's first lock there.
+  const ObjectSet* read = nullptr;
+  const ObjectSet* write = nullptr;
+  const PageRedo* adds = nullptr;  // The redo that it is for, if that adds to any object.
+
+  [[nodiscard]] static Wish to_commit(const PageRedo& redo);
+  [[nodiscard]] Lock lock() const;
+  // No fewer than those of its lock.
+  [[nodiscard]] std::size_t runs() const {
+    return (read != nullptr ? read->ranges().size() : 0) +
+           (write != nullptr ? write->ranges().size() : 0);
+  }
+};
+
+struct Wishes {
+  SmallVector<Wish, 64> all;
+  std::size_t granted = 0;  // So many at the front.
 };
 
 // If `one` cannot be granted beside `other`, a serial that they contend for.

@@ -21,7 +21,7 @@ bool LockTable::lets_pass(const Locker& writer, const Locker& reader) {
   if (writer.released_) return false;
   if (writer.lenient_ && reader.quick_) return true;
   const auto awaits_reader = [&](const Wait* wait) {
-    const Lock* held = reader.lock_on(wait->entry->granule);
+    const Lock* held = reader.lock_in_entry(wait->entry->granule);
     return held != nullptr && conflict(wait->lock, *held);
   };
   if (!writer.certifying_ || std::ranges::none_of(writer.unsettled_, awaits_reader)) return false;
@@ -62,7 +62,7 @@ template <class Visit>
 bool LockTable::any_waiter(const Locker& locker, const Entry& entry, const Lock& lock,
                            std::uint64_t ticket, Visit visit, Scan* scan) {
   if (entry.queue.empty() || (entry.explicit_waits == 0 && lock.only_intends())) return false;
-  const Lock* held = locker.lock_on(entry.granule);
+  const Lock* held = locker.lock_in_entry(entry.granule);
   const Queue& rivals = lock.certified ? entry.readers : entry.queue;
   const Queue& queue = lock.write.empty() ? entry.barring : rivals;
   auto place =
@@ -182,7 +182,7 @@ bool LockTable::may_be_in_cycle(const Locker& locker) {
   SmallVector<const Locker*, most_held_up> held_up{&locker};
   for (std::size_t next = 0; next < held_up.size(); ++next) {
     const Locker& member = *held_up[next];
-    if (member.lock_count() > most_locks_searched) return true;
+    if (member.holds_.size() > most_locks_searched) return true;
     const auto closes = [&](const Entry& entry, const Lock& lock, std::uint64_t ticket) {
       if (entry.explicit_waits == 0 && lock.only_intends()) return false;
       const auto behind = std::ranges::upper_bound(entry.queue, ticket, {}, &Wait::ticket);
@@ -196,7 +196,7 @@ bool LockTable::may_be_in_cycle(const Locker& locker) {
       return closes(*wait.entry, wait.lock, wait.ticket);
     };
     const auto behind_hold = [&](const auto& item) {
-      return item.second->entry != nullptr && closes(*item.second->entry, item.second->lock, 0);
+      return closes(*item.second->entry, item.second->lock, 0);
     };
     if (std::ranges::any_of(member.waits_, behind_wait) ||
         std::ranges::any_of(member.holds_, behind_hold))

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/buffer.hpp"
 #include "base/check.hpp"
 #include "base/probe.hpp"
 #include "base/steps.hpp"
@@ -18,47 +17,62 @@ constexpr Duration same_time = std::chrono::milliseconds(1);
 
 }  // namespace
 
-void Locker::warm() const {
-  constexpr std::size_t most = 256;  // More would not stay in the nearest cache.
-  if (holds_.size() > most) return;
-  for (const auto& [granule, hold] : holds_) warm_one(*hold);
-}
-
-void LockTable::warm(Granule granule) const {
-  if (const Slot* slot = find_in(slots_, granule); slot != nullptr && slot->entry) {
-    warm_one(*slot->entry);
-  }
-}
-
 bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time now) {
-  const bool queued = locker.awaits(granule);
-  Hold* const held = locker.hold_on(granule);
-  if (!queued && held != nullptr && held->lock.covers(lock)) return true;
-  check(queued || !locker.waiting(), "a locker waits for one lock at a time");
-  Entry* const shared = grant_if_alone(locker, held, granule, lock, now);
-  if (shared == nullptr) return true;
-  Entry& entry = *shared;
-  const std::uint64_t ticket = queued ? locker.waits_.front().ticket : 0;
-  if (must_wait(locker, entry, lock, ticket)) {
-    if (!queued) {
-      enqueue(locker.waits_.emplace_back(Wait{&locker, &entry, lock}));
-      unsettle(locker.waits_.back());
-      if (locker.stalled()) ++stalled_;
-    }
-    return false;
+  if (locker.awaits(granule)) {
+    const Wait& wait = locker.waits_.front();
+    Entry& entry = *wait.entry;
+    if (must_wait(locker, entry, lock, wait.ticket)) return false;
+    grant(locker, entry, wait.lock, now);
+    if (locker.lenient_) wake_quick_readers(entry);
+    stop_waiting(locker);
+    return true;
   }
-  grant(locker, held, entry, queued ? locker.waits_.front().lock : lock, now);
-  if (locker.lenient_ && (queued || !lock.write.empty())) wake_quick_readers(entry);
-  stop_waiting(locker);
+  Wish wish{.page = granule.id, .read = &lock.read.objects, .write = &lock.write.objects};
+  Entry* const entry = granule.level == Level::page && !lock.only_adds
+                           ? grant_if_alone(locker, wish, now)
+                           : &entry_of(slots_[granule], granule);
+  if (entry == nullptr || try_grant(locker, *entry, lock, now)) return true;
+  enqueue(locker.waits_.emplace_back(Wait{&locker, entry, lock}));
+  unsettle(locker.waits_.back());
+  if (locker.stalled()) ++stalled_;
+  return false;
+}
+
+bool LockTable::try_acquire(Locker& locker, Wish& wish, Time now) {
+  Entry* const entry = grant_if_alone(locker, wish, now);
+  return entry == nullptr || try_grant(locker, *entry, wish.lock(), now);
+}
+
+bool LockTable::try_grant(Locker& locker, Entry& entry, const Lock& lock, Time now) {
+  const Hold* const held = locker.hold_on(entry.granule);
+  if (held != nullptr && held->lock.covers(lock)) return true;
+  check(!locker.waiting(), "a locker waits for one lock at a time");
+  if (must_wait(locker, entry, lock, 0)) return false;
+  grant(locker, entry, lock, now);
+  if (locker.lenient_ && !lock.write.empty()) wake_quick_readers(entry);
   return true;
+}
+
+std::optional<ObjectId> LockTable::written_by_sole(const Slot& slot, PageId page,
+                                                   const ObjectSet& read) {
+  const auto serial = read.overlap(slot.sole->sole_.lock(slot.place).write.objects);
+  return serial ? std::optional(object_id(page, *serial)) : std::nullopt;
 }
 
 std::optional<ObjectId> LockTable::overwritten(const Locker& reader, PageId page,
                                                const ObjectSet& read, Changes changes) const {
   const Slot* slot = find_in(slots_, Granule::of(page));
   if (slot == nullptr) return std::nullopt;
-  for (const Hold* hold : slot->writers()) {
-    if (hold->locker == &reader || !hold->lock.certified || hold->locker->released_) continue;
+  const auto has_certified = [&](const Locker& writer) {
+    return &writer != &reader && writer.certified_ && !writer.released_;
+  };
+  if (slot->sole != nullptr) {
+    if (!has_certified(*slot->sole)) return std::nullopt;
+    const auto object = written_by_sole(*slot, page, read);
+    return object && changes(*slot->sole, page) ? object : std::nullopt;
+  }
+  for (const Hold* hold : slot->entry->writers) {
+    if (!has_certified(*hold->locker)) continue;
     const auto serial = read.overlap(hold->lock.write.objects);
     if (serial && changes(*hold->locker, page)) return object_id(page, *serial);
   }
@@ -72,10 +86,9 @@ std::optional<ObjectId> LockTable::being_certified(const Locker& reader, PageId 
   };
   const Slot* slot = find_in(slots_, Granule::of(page));
   if (slot == nullptr) return std::nullopt;
-  if (const Hold* sole = slot->sole) {
-    const auto serial = read.overlap(sole->lock.write.objects);
-    if (serial && sole->to_certify && bars(*sole->locker)) return object_id(page, *serial);
-    return std::nullopt;
+  if (slot->sole != nullptr) {
+    const auto object = slot->sole->certifying_ ? written_by_sole(*slot, page, read) : std::nullopt;
+    return object && bars(*slot->sole) ? object : std::nullopt;
   }
   for (const Wait* wait : slot->entry->barring) {
     const auto serial = read.overlap(wait->lock.write.objects);
@@ -84,11 +97,32 @@ std::optional<ObjectId> LockTable::being_certified(const Locker& reader, PageId 
   return std::nullopt;
 }
 
-void LockTable::impose(Locker& locker, Granule granule, const Lock& lock, Time now) {
-  Hold* const held = locker.hold_on(granule);
-  if (held != nullptr && held->lock.covers(lock)) return;
-  if (Entry* shared = grant_if_alone(locker, held, granule, lock, now))
-    grant(locker, held, *shared, lock, now);
+void LockTable::impose(Locker& locker, Wish& read, Time now) {
+  Entry* const entry = grant_if_alone(locker, read, now);
+  if (entry == nullptr) return;
+  const Hold* const held = locker.hold_on(entry->granule);
+  if (held == nullptr || !held->lock.read.objects.contains(*read.read))
+    grant(locker, *entry, read.lock(), now);
+}
+
+void LockTable::impose(Locker& locker, Granule granule, const Lock& intention, Time since) {
+  const Hold* const held = locker.hold_on(granule);
+  if (held == nullptr || !held->lock.covers(intention))
+    catch_up(grant(locker, entry_of(slots_[granule], granule), intention, since));
+}
+
+bool LockTable::holds(const Locker& locker, Granule granule) const {
+  const Slot* slot = find_in(slots_, granule);
+  return slot != nullptr && (slot->sole == &locker || locker.holds_.contains(granule));
+}
+
+std::optional<Lock> LockTable::lock_of(const Locker& locker, Granule granule) const {
+  if (const Lock* lock = locker.lock_in_entry(granule)) return *lock;
+  const Slot* slot = find_in(slots_, granule);
+  if (slot == nullptr || slot->sole != &locker) return std::nullopt;
+  Lock lock = locker.sole_.lock(slot->place);
+  if (locker.released_reads_) lock.read = {};
+  return lock;
 }
 
 std::span<LockTable::Hold* const> LockTable::next_holds(Locker& locker, std::size_t most) {
@@ -103,14 +137,14 @@ std::span<LockTable::Hold* const> LockTable::next_holds(Locker& locker, std::siz
 bool LockTable::await_certification(Locker& locker, std::size_t most) {
   if (!locker.certifying_) {
     check(!locker.waiting(), "a locker certifies only once it has all its locks");
-    locker.waits_.reserve(locker.holds_.size());  // The queues point at them.
     locker.certifying_ = true;
     ++stalled_;
   }
   for (Hold* hold : next_holds(locker, most)) {
-    if (hold->lock.write.empty() || hold->granule.level == Level::neighbourhood) continue;
-    hold->to_certify = true;
-    if (hold->entry == nullptr) continue;
+    if (hold->to_certify || hold->lock.write.empty() ||
+        hold->entry->granule.level == Level::neighbourhood) {
+      continue;
+    }
     if (!hold->lock.bars_readers) begin_relay(*hold);
     Wait& wait = queue_to_certify(*hold);
     if (must_wait(locker, *wait.entry, wait.lock, wait.ticket)) unsettle(wait);
@@ -124,7 +158,8 @@ bool LockTable::await_certification(Locker& locker, std::size_t most) {
   return true;
 }
 
-LockTable::Wait& LockTable::queue_to_certify(const Hold& hold) {
+LockTable::Wait& LockTable::queue_to_certify(Hold& hold) {
+  hold.to_certify = true;
   Wait& wait = hold.locker->waits_.emplace_back();
   wait.locker = hold.locker;
   wait.entry = hold.entry;
@@ -158,6 +193,7 @@ void LockTable::begin_relay(const Hold& hold) {
 void LockTable::certify(Locker& locker) {
   check(!blocked(locker), "a certified lock has no other readers");
   for (const auto& [granule, hold] : locker.holds_) hold->lock.certified = true;
+  locker.certified_ = true;
   locker.lenient_ = false;
   stop_waiting(locker);
 }
@@ -174,13 +210,14 @@ void LockTable::wake_quick_readers(const Entry& entry) {
 }
 
 void LockTable::release_reads(Locker& locker) {
+  locker.released_reads_ = true;
   boost::unordered::erase_if(locker.holds_, [&](const auto& item) {
     Hold& hold = *item.second;
     if (hold.lock.write.empty()) {
       drop(hold);
       return true;
     }
-    const bool was_explicit = hold.entry != nullptr && !hold.lock.only_intends();
+    const bool was_explicit = !hold.lock.only_intends();
     hold.lock.read = {};
     if (was_explicit && hold.lock.only_intends()) --hold.entry->explicit_holds;
     return false;
@@ -189,7 +226,7 @@ void LockTable::release_reads(Locker& locker) {
 }
 
 void LockTable::revoke(Locker& locker, Granule granule) {
-  Hold& hold = *locker.holds_.at(granule);
+  Hold& hold = entered_hold(locker, granule);
   // A certifier that is between slices must not come to it.
   auto& pass = locker.pass_;
   const auto unpassed = pass.begin() + static_cast<std::ptrdiff_t>(locker.passed_);
@@ -209,7 +246,7 @@ bool LockTable::admit_readers(Locker& locker, PageId page) {
 }
 
 bool LockTable::demote(Locker& locker, PageId page, const ObjectSet& objects) {
-  Hold& hold = *locker.holds_.at(Granule::of(page));
+  Hold& hold = entered_hold(locker, Granule::of(page));
   ObjectSet& written = hold.lock.write.objects;
   if (!written.overlap(objects)) return false;
   locker.runs_ -= hold.lock.runs();
@@ -219,8 +256,7 @@ bool LockTable::demote(Locker& locker, PageId page, const ObjectSet& objects) {
   locker.weight_ += hold.lock.weight();
   if (written.empty()) {
     hold.lock.bars_readers = false;
-    if (hold.entry != nullptr)
-      hold.entry->writers.erase(std::ranges::find(hold.entry->writers, &hold));
+    hold.entry->writers.erase(std::ranges::find(hold.entry->writers, &hold));
   }
   wake_watchers(locker);
   return true;
@@ -229,7 +265,7 @@ bool LockTable::demote(Locker& locker, PageId page, const ObjectSet& objects) {
 Locker* LockTable::release_read(Locker& locker, ObjectId object) {
   const Serial serial = serial_of(object);
   Locker* writer = nullptr;
-  for (const Hold* other : slots_.at(Granule::of(page_of(object))).writers()) {
+  for (const Hold* other : entered_hold(locker, Granule::of(page_of(object))).entry->writers) {
     if (other->lock.write.objects.contains(serial) && !other->locker->released_)
       writer = other->locker;
   }
@@ -238,9 +274,9 @@ Locker* LockTable::release_read(Locker& locker, ObjectId object) {
 }
 
 void LockTable::release_reads(Locker& locker, PageId page, const ObjectSet& objects) {
-  Hold& hold = *locker.holds_.at(Granule::of(page));
+  Hold& hold = entered_hold(locker, Granule::of(page));
   if (hold.lock.write.empty() && objects.contains(hold.lock.read.objects))
-    return revoke(locker, hold.granule);
+    return revoke(locker, Granule::of(page));
   const auto narrow = [&](Lock& lock) {
     locker.weight_ -= lock.weight();
     for (const ObjectSet::Range range : objects.ranges()) lock.read.objects.remove(range);
@@ -265,74 +301,112 @@ bool LockTable::release(Locker& locker, std::size_t most) {
     end_pass();
   }
   const auto holds = next_holds(locker, most);
-  for (const Hold* hold : holds) warm_one(*hold);
-  for (const Hold* hold : holds) warm(hold->granule);
   for (Hold* hold : holds) {
     ++steps_taken;
-    const Granule granule = hold->granule;
+    const Granule granule = hold->entry->granule;
     drop(*hold);
     locker.holds_.erase(granule);
   }
+  locker.sole_.remove_last(most - holds.size(), [&](PageId page) {
+    ++steps_taken;
+    slots_.erase(Granule::of(page));
+  });
   shrink_if_sparse(slots_);
-  if (!locker.holds_.empty()) return false;
+  if (!locker.holds_.empty() || !locker.sole_.empty()) return false;
   end_pass();
-  locker.released_ = false;
+  locker.released_ = locker.released_reads_ = locker.certified_ = false;
   return true;
 }
 
-LockTable::Entry* LockTable::grant_if_alone(Locker& locker, Hold* held, Granule granule,
-                                            const Lock& lock, Time now) {
-  if (held == nullptr) {
-    Slot& slot = slots_[granule];
-    if (slot.entry) return slot.entry.get();
-    if (slot.sole != nullptr) return &make_entry(slot);
-    held = slot.sole = &add_hold(locker, granule, now);
+LockTable::Entry* LockTable::grant_if_alone(Locker& locker, Wish& wish, Time now) {
+  const Granule granule = Granule::of(wish.page);
+  Slot& slot = slots_[granule];
+  if (!slot.entry && wish.adds == nullptr) {
+    if (slot.sole != nullptr) vacate(slot);
+    wish.first = slot.sole == nullptr;
+    std::optional<SoleHolds::Place> place;
+    if (wish.first) {
+      place = locker.sole_.add(wish.page, wish.read, wish.write, now);
+    } else if (slot.sole == &locker) {
+      place = locker.sole_.widen(slot.place, wish.read, wish.write, now);
+    }
+    if (place) {
+      if (wish.first || *place != slot.place) ++grants_;
+      slot.sole = &locker;
+      slot.place = *place;
+      return nullptr;
+    }
   }
-  if (held->entry == nullptr) widen(*held, lock, now);
-  return held->entry;
+  Entry& entry = entry_of(slot, granule);
+  wish.first = locker.hold_on(granule) == nullptr;
+  return &entry;
 }
 
-LockTable::Entry& LockTable::make_entry(Slot& slot) {
-  Hold& first = *std::exchange(slot.sole, nullptr);
+void LockTable::vacate(Slot& slot) {
+  Locker& sole = *slot.sole;
+  if (!sole.released_ && (!sole.released_reads_ || sole.sole_.writes(slot.place))) return;
+  sole.sole_.remove(slot.place);
+  slot.sole = nullptr;
+}
+
+LockTable::Entry& LockTable::entry_of(Slot& slot, Granule granule) {
+  if (slot.entry) return *slot.entry;
   slot.entry = std::make_unique<Entry>();
   Entry& entry = *slot.entry;
-  entry.granule = first.granule;
-  list(first, entry);
-  if (!first.lock.only_intends()) ++entry.explicit_holds;
-  if (!first.lock.write.objects.empty()) entry.writers.push_back(&first);
-  if (first.to_certify && first.locker->certifying_) {
-    probe<"second locker came to a certifier">();
-    queue_to_certify(first);
-  }
+  entry.granule = granule;
+  if (slot.sole != nullptr) vacate(slot);
+  Locker* const sole = std::exchange(slot.sole, nullptr);
+  if (sole == nullptr) return entry;
+  sole->sole_.remove(slot.place);
+  const std::uint64_t granted = grants_;
+  Hold* hold = nullptr;
+  sole->sole_.for_each_grant(
+      slot.place, [&](Time when, const Lock& lock) { hold = &grant(*sole, entry, lock, when); });
+  grants_ = granted;
+  catch_up(*hold);
   return entry;
 }
 
-LockTable::Hold& LockTable::add_hold(Locker& locker, Granule granule, Time now) {
-  return *(locker.holds_[granule] = std::make_unique<Hold>(&locker, granule, now));
+LockTable::Hold& LockTable::entered_hold(Locker& locker, Granule granule) {
+  entry_of(slots_.at(granule), granule);
+  return *locker.holds_.at(granule);
 }
 
-void LockTable::list(Hold& hold, Entry& entry) {
-  hold.entry = &entry;
-  hold.position = static_cast<std::uint32_t>(entry.holds.size());
-  entry.holds.push_back(&hold);
+void LockTable::catch_up(Hold& hold) {
+  const Locker& locker = *hold.locker;
+  if (locker.released_reads_) hold.lock.read = {};
+  hold.lock.certified = locker.certified_;
+  if (locker.certifying_ && !hold.to_certify && !hold.lock.write.empty()) {
+    probe<"second locker came to a certifier">();
+    queue_to_certify(hold);
+  }
 }
 
-void LockTable::grant(Locker& locker, Hold* held, Entry& entry, const Lock& lock, Time now) {
-  Hold& hold = held != nullptr ? *held : add_hold(locker, entry.granule, now);
-  if (held == nullptr) list(hold, entry);
+LockTable::Hold& LockTable::grant(Locker& locker, Entry& entry, const Lock& lock, Time now) {
+  std::unique_ptr<Hold>& held = locker.holds_[entry.granule];
+  if (!held) {
+    held = std::make_unique<Hold>();
+    held->locker = &locker;
+    held->entry = &entry;
+    held->position = static_cast<std::uint32_t>(entry.holds.size());
+    held->since = now;
+    entry.holds.push_back(held.get());
+  }
+  Hold& hold = *held;
   if (hold.lock.only_intends() && !lock.only_intends()) ++entry.explicit_holds;
   if (hold.lock.write.objects.empty() && !lock.write.objects.empty())
     entry.writers.push_back(&hold);
   widen(hold, lock, now);
-  if (entry.explicit_waits == 0 && lock.only_intends()) return;
+  if (entry.explicit_waits == 0 && lock.only_intends()) return hold;
   for (Wait* wait : entry.barring) {
     if (!wait->listed && conflict(wait->lock, hold.lock)) unsettle(*wait);
   }
+  return hold;
 }
 
 void LockTable::widen(Hold& hold, const Lock& lock, Time now) {
   Locker& locker = *hold.locker;
-  const bool is_page = hold.granule.level == Level::page;
+  const bool is_page = hold.entry->granule.level == Level::page;
   if (!hold.lock.read.empty() || !hold.lock.write.empty()) {
     if (locker.dated_ && is_page) date_grant(hold, lock, now);
     locker.runs_ -= hold.lock.runs();
@@ -378,10 +452,6 @@ void LockTable::unsettle(Wait& wait) {
 }
 
 void LockTable::drop(Hold& hold) {
-  if (hold.entry == nullptr) {
-    slots_.erase(hold.granule);
-    return;
-  }
   Entry& entry = *hold.entry;
   if (!hold.lock.only_intends()) --entry.explicit_holds;
   if (!hold.lock.write.objects.empty())

@@ -1,12 +1,13 @@
 #pragma once
 #include <limits>
+#include <list>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "base/containers.hpp"
 #include "base/time.hpp"
-#include "core/locks/lock.hpp"
+#include "core/locks/sole_holds.hpp"
 
 namespace strake::core {
 
@@ -62,8 +63,8 @@ struct Blocker {
 //    would outwait a new crowd of readers, and a long queue would hardly shrink.
 // 7. A certifier looks again only at the granules where it was blocked, or where a reader has come.
 // 8. Once a release has begun, the locker's holds count for nothing, though they go in slices.
-// 9. Most granules only ever have one holder. So an entry, with its queues, is made only when a
-//    second locker comes. Until then the holder changes its hold without a look at the table.
+// 9. Most pages only ever have one holder, who keeps its lock among its SoleHolds. An entry, with
+//    its queues, is made only when a second locker comes, or the first gives part of its lock up.
 // 10. While an object's writer is lenient, neither it nor its relay holds back a quick reader.
 // 11. Nor does a certifier hold back a reader that it already awaits, which would be a deadlock.
 class LockTable {
@@ -75,11 +76,15 @@ class LockTable {
 
   // Grants the lock, or else queues for it: watch(), and ask again when woken.
   [[nodiscard]] bool acquire(Locker& locker, Granule granule, const Lock& lock, Time now);
+  // Grants it only if it need not wait. For a locker that is not waiting.
+  [[nodiscard]] bool try_acquire(Locker& locker, Wish& wish, Time now);
   // Leaves the queues.
   void stop_waiting(Locker& locker);
   // Whether a committer changes a page, which it may have locked for update and then left alone.
   using Changes = bool (*)(const Locker& committer, PageId page);
   static bool all_locked(const Locker& /*committer*/, PageId /*page*/) { return true; }
+  // If not, the next two find nothing there.
+  [[nodiscard]] bool is_locked(PageId page) const { return slots_.contains(Granule::of(page)); }
   // An object in `read` that a certified writer has overwritten.
   [[nodiscard]] std::optional<ObjectId> overwritten(const Locker& reader, PageId page,
                                                     const ObjectSet& read,
@@ -89,10 +94,14 @@ class LockTable {
                                                         const ObjectSet& read,
                                                         Changes changes = all_locked) const;
   // Records a read that has already happened and is not overwritten, ahead of the queue.
-  void impose(Locker& locker, Granule granule, const Lock& lock, Time now);
+  void impose(Locker& locker, Wish& read, Time now);
+  // Likewise an intention with which nothing conflicts, for page locks that it has had `since`.
+  void impose(Locker& locker, Granule granule, const Lock& intention, Time since);
+  [[nodiscard]] bool holds(const Locker& locker, Granule granule) const;
+  [[nodiscard]] std::optional<Lock> lock_of(const Locker& locker, Granule granule) const;
 
-  // Queues to turn X into C, IX into IC and SIX into SIC, for `most` more of its locks. Says
-  // whether that was all of them.
+  // Queues to turn X into C, IX into IC and SIX into SIC, for `most` more of the locks that have
+  // entries. Says whether that was all of them.
   bool await_certification(Locker& locker, std::size_t most = unlimited);
   // Does so, once nothing blocks the locker.
   void certify(Locker& locker);
@@ -100,8 +109,6 @@ class LockTable {
   void set_lenient(Locker& locker, bool lenient);
   void release_reads(Locker& locker);
   void release_reads(Locker& locker, PageId page, const ObjectSet& objects);
-  // Meets the memory misses of a granule. Those of several calls in a row overlap.
-  void warm(Granule granule) const;
   // Takes one lock from a locker. One that has begun to certify keeps those on what it writes.
   void revoke(Locker& locker, Granule granule);
   // Likewise leaves it only its read locks on the objects. Says whether it had a write lock too.
@@ -126,6 +133,7 @@ class LockTable {
   [[nodiscard]] static std::vector<Blocker> find_deadlock(Locker& locker);
   // The ids of waiters that may have become unblocked.
   [[nodiscard]] std::vector<std::uint64_t> take_woken() { return std::exchange(woken_, {}); }
+  [[nodiscard]] bool has_woken() const { return !woken_.empty(); }
 
   // The lockers that wait to read or to certify. One that queues to write has a turn coming.
   [[nodiscard]] std::size_t stalled() const { return stalled_; }
@@ -147,13 +155,10 @@ class LockTable {
   };
 
   struct Hold {
-    Hold(Locker* by, Granule on, Time now) : locker(by), granule(on), since(now) {}
-
-    Locker* locker;
-    Granule granule;
-    Entry* entry = nullptr;      // Null until another locker comes.
+    Locker* locker = nullptr;
+    Entry* entry = nullptr;
     std::uint32_t position = 0;  // In entry->holds.
-    bool to_certify = false;     // If it gets an entry while its locker certifies, it queues there.
+    bool to_certify = false;     // Its locker has queued there to certify it.
     Time since;
     Lock lock;
     std::vector<Grant> grants;  // Oldest first. Empty if they all came at `since`.
@@ -188,29 +193,32 @@ class LockTable {
     std::size_t explicit_waits = 0;
   };
 
-  // One of these is set.
+  // It has either an entry or a sole holder.
   struct Slot {
-    Hold* sole = nullptr;
     std::unique_ptr<Entry> entry;
-
-    // The holds that may write its objects.
-    [[nodiscard]] std::span<Hold* const> writers() const {
-      if (entry) return {entry->writers.data(), entry->writers.size()};
-      return {&sole, 1};
-    }
+    Locker* sole = nullptr;
+    SoleHolds::Place place = 0;
   };
 
   // The next `most` holds of a pass over those that the locker had when the pass began.
   [[nodiscard]] static std::span<Hold* const> next_holds(Locker& locker, std::size_t most);
-  // Grants the lock if no other locker has come to the granule. Otherwise gives its entry.
-  [[nodiscard]] Entry* grant_if_alone(Locker& locker, Hold* held, Granule granule, const Lock& lock,
-                                      Time now);
-  [[nodiscard]] static Entry& make_entry(Slot& slot);
-  [[nodiscard]] static Hold& add_hold(Locker& locker, Granule granule, Time now);
-  static void list(Hold& hold, Entry& entry);
-  void grant(Locker& locker, Hold* held, Entry& entry, const Lock& lock, Time now);
+  // Grants the wish if no other locker has come to the page. Otherwise gives its entry.
+  [[nodiscard]] Entry* grant_if_alone(Locker& locker, Wish& wish, Time now);
+  // Takes away a sole hold that no longer counts.
+  static void vacate(Slot& slot);
+  // Makes it if need be, and moves a sole hold into it.
+  Entry& entry_of(Slot& slot, Granule granule);
+  [[nodiscard]] Hold& entered_hold(Locker& locker, Granule granule);
+  // What its locker did to all its locks before this one was in an entry.
+  static void catch_up(Hold& hold);
+  // Grants the lock unless it must wait. The locker is not in that entry's queue.
+  [[nodiscard]] bool try_grant(Locker& locker, Entry& entry, const Lock& lock, Time now);
+  // An object in `read` that the page's sole holder writes.
+  [[nodiscard]] static std::optional<ObjectId> written_by_sole(const Slot& slot, PageId page,
+                                                               const ObjectSet& read);
+  Hold& grant(Locker& locker, Entry& entry, const Lock& lock, Time now);
   void widen(Hold& hold, const Lock& lock, Time now);
-  static Wait& queue_to_certify(const Hold& hold);
+  static Wait& queue_to_certify(Hold& hold);
   void date_grant(Hold& hold, const Lock& lock, Time now) const;
   static void unsettle(Wait& wait);
   void drop(Hold& hold);
@@ -254,39 +262,53 @@ class LockTable {
 // A transaction, as the lock table knows it. Release it before destroying it.
 class Locker {
  public:
-  explicit Locker(std::uint64_t id) : id_(id) { holds_.reserve(usual_holds); }
+  explicit Locker(std::uint64_t id) : id_(id) {}
 
   [[nodiscard]] std::uint64_t id() const { return id_; }
-  [[nodiscard]] std::size_t lock_count() const { return holds_.size(); }
+  [[nodiscard]] std::size_t lock_count() const { return holds_.size() + sole_.pages(); }
   // The sums of Lock::runs() and Lock::weight() over what it has been granted.
-  [[nodiscard]] std::size_t runs() const { return runs_; }
-  [[nodiscard]] std::size_t weight() const { return weight_; }
+  [[nodiscard]] std::size_t runs() const { return runs_ + sole_.runs(); }
+  [[nodiscard]] std::size_t weight() const { return weight_ + sole_.weight(); }
   // Nobody will ask when it took its later locks.
   void stop_dating_grants() { dated_ = false; }
   [[nodiscard]] bool waiting() const { return certifying_ || !waits_.empty(); }
   // Whether it waits for a lock there. A certifier's waits are for locks that it already holds.
   [[nodiscard]] bool awaits(Granule granule) const {
-    return !waits_.empty() && !waits_[0].lock.certified && waits_[0].entry->granule == granule;
+    return !waits_.empty() && !waits_.front().lock.certified &&
+           waits_.front().entry->granule == granule;
   }
   [[nodiscard]] bool waits_in_relay() const {
-    return !waits_.empty() && waits_[0].lock.bars_readers;
+    return !waits_.empty() && waits_.front().lock.bars_readers;
   }
-  [[nodiscard]] const Lock* lock_on(Granule granule) const {
+  // Its hold there, unless that is a sole one. A lock on a file or the database never is.
+  [[nodiscard]] const Lock* lock_in_entry(Granule granule) const {
     const auto* hold = hold_on(granule);
     return hold != nullptr ? &hold->lock : nullptr;
   }
+  // Calls `each(PageId, bool reads, bool writes, Time since)` at least once for each page that it
+  // holds or awaits. It may also name some that it has given up.
+  template <class Each>
+  void for_each_page_lock(Time now, Each each) const {
+    sole_.for_each_grant(each);
+    const auto tell = [&](Granule granule, const Lock& lock, Time since) {
+      if (granule.level == Level::page)
+        each(granule.id, !lock.read.empty(), !lock.write.empty(), since);
+    };
+    for (const auto& [granule, hold] : holds_) tell(granule, hold->lock, hold->since);
+    for (const LockTable::Wait& wait : waits_) tell(wait.entry->granule, wait.lock, now);
+  }
+  // It is about to lock so many pages.
+  void reserve(std::size_t pages) { sole_.reserve(pages); }
+  [[nodiscard]] bool has_released_reads() const { return released_reads_; }
   // Its read locks are likely to be brief.
   void set_quick() { quick_ = true; }
   [[nodiscard]] bool lenient() const { return lenient_; }
   // Whether it has locked all of a file, or of the database, for reading.
   [[nodiscard]] bool reads_widely() const { return reads_widely_; }
-  // Starts loading its holds, which another processor may have used last.
-  void warm() const;
 
  private:
   friend class LockTable;
   friend class WaitChecker;
-  static constexpr std::size_t usual_holds = 24;
 
   [[nodiscard]] LockTable::Hold* hold_on(Granule granule) const {
     const auto* hold = find_in(holds_, granule);
@@ -294,24 +316,27 @@ class Locker {
   }
 
   [[nodiscard]] bool stalled() const {
-    return certifying_ || (!waits_.empty() && waits_[0].lock.write.empty());
+    return certifying_ || (!waits_.empty() && waits_.front().lock.write.empty());
   }
 
   std::uint64_t id_;
-  HashMap<Granule, std::unique_ptr<LockTable::Hold>> holds_;
-  std::vector<LockTable::Wait> waits_;
-  mutable std::vector<LockTable::Wait*> unsettled_;  // The waits that may be blocked.
-  std::vector<std::uint64_t> watchers_;
-  SmallVector<LockTable::Hold*, usual_holds> pass_;
-  std::size_t passed_ = 0;
   bool quick_ = false;
   bool lenient_ = false;
   bool certifying_ = false;
+  bool certified_ = false;
+  bool released_reads_ = false;
   bool released_ = false;
   bool reads_widely_ = false;
-  std::size_t runs_ = 0;
-  std::size_t weight_ = 0;
   bool dated_ = true;
+  std::size_t runs_ = 0;  // Of `holds_`, as is the next.
+  std::size_t weight_ = 0;
+  HashMap<Granule, std::unique_ptr<LockTable::Hold>> holds_;  // Those in entries.
+  std::list<LockTable::Wait> waits_;
+  mutable std::vector<LockTable::Wait*> unsettled_;  // The waits that may be blocked.
+  std::vector<std::uint64_t> watchers_;
+  SmallVector<LockTable::Hold*, 4> pass_;
+  std::size_t passed_ = 0;
+  SoleHolds sole_;
 };
 
 }  // namespace strake::core

@@ -28,8 +28,8 @@ void answer(const Exchange& exchange, protocol::TakeClaim& take) {
   const auto& claimed = core.claims.all().at({session.id, take.key}).objects;
   core.committer.reply_when_forced(requester, protocol::Done{}, [&](const Transaction& writer) {
     return std::ranges::any_of(claimed, [&](const protocol::PageObjects& part) {
-      const Lock* lock = writer.lock_on(Granule::of(part.page));
-      return lock != nullptr && lock->write.objects.overlap(part.objects);
+      const auto lock = exchange.core.transactions.locks().lock_of(writer, Granule::of(part.page));
+      return lock && lock->write.objects.overlap(part.objects);
     });
   });
 }

@@ -26,7 +26,7 @@ std::optional<Failure> fence(const Exchange& exchange, const TransactionId& id) 
   const auto& [core, session, requester, now] = exchange;
   Session* owner = core.sessions.find(id.session);
   if (owner == nullptr || !owner->open ||
-      boost::icl::contains(owner->logged, sequences::ordinal(id.session, id.sequence)))
+      owner->logged.contains(sequences::ordinal(id.session, id.sequence)))
     return std::nullopt;
   if (!owner->fenced.contains(id.sequence) && !charge_for_fence(exchange, *owner)) {
     return Failure{Cause::unavailable,

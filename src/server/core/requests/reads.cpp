@@ -1,6 +1,8 @@
 #include <algorithm>
+#include <forward_list>
 
 #include "core/requests/requests.hpp"
+#include "core/runner.hpp"
 #include "core/turns.hpp"
 
 namespace strake::core {
@@ -8,7 +10,8 @@ namespace {
 
 void add_step(const Exchange& exchange, Transaction& transaction, Transaction::Step step) {
   const auto& [core, session, requester, now] = exchange;
-  if (!core.transactions.add_step(transaction, std::move(step))) exchange.reply(too_many_locks());
+  if (!core.transactions.add_step(transaction, std::move(step), now))
+    exchange.reply(too_many_locks());
 }
 
 }  // namespace
@@ -25,25 +28,28 @@ void answer(const Exchange& exchange, protocol::Fetch& fetch) {
     const Duration travel = std::min(session.round_trip, core.settings.longest_patience);
     transaction->delays.add(now - travel, travel, core.settings.longest_patience);
   }
-  Transaction::Step step{.request = requester.request};
-  step.wanted.reserve(fetch.pages.size());
+  Wishes wishes;
+  std::forward_list<ObjectSet> write_locks;
   for (protocol::PageRequest& request : fetch.pages) {
     if (request.objects.empty()) continue;
-    Lock lock = Lock::reading(request.objects);
-    if (exchange.may_write()) {
+    Wish& wish = wishes.all.emplace_back(Wish{.page = request.page, .read = &request.objects});
+    if (exchange.may_write() && (fetch.for_update || core.contested.has_any(request.page))) {
       ObjectSet writes = to_lock_for_writing(exchange, *transaction, request, fetch.for_update);
       // An X lock that could never be used must not overrule a claim's holder.
       if (!writes.empty() && !core.claims.obstacle(session.id, request.page, writes)) {
-        lock.write.objects = std::move(writes);
+        wish.write = &write_locks.emplace_front(std::move(writes));
       }
       // The next in the queue would spend a round trip of its turn on the callback.
-      const ObjectSet& turns = transaction->reserved ? request.objects : lock.write.objects;
-      if (!turns.empty() && !core.contested.among(request.page, turns).empty()) {
+      const ObjectSet* turns = transaction->reserved ? wish.read : wish.write;
+      if (turns != nullptr && !core.contested.among(request.page, *turns).empty()) {
         request.keep = std::min(request.keep, protocol::Keep::tracked);
       }
     }
-    step.wanted.push_back({Granule::of(request.page), std::move(lock)});
   }
+  if (core.transactions.lock_at_once(*transaction, wishes, now))
+    return answer_locked(core, requester, std::move(fetch), {});
+  Transaction::Step step = Transaction::Step::taking(wishes);
+  step.request = requester.request;
   step.then = std::move(fetch);
   add_step(exchange, *transaction, std::move(step));
 }

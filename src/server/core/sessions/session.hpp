@@ -2,11 +2,10 @@
 #include <deque>
 #include <string>
 
-#include <boost/icl/interval_set.hpp>
-
 #include "base/containers.hpp"
 #include "coherence/copy_table.hpp"
 #include "core/host/peer.hpp"
+#include "core/sessions/logged_sequences.hpp"
 
 namespace strake::core {
 
@@ -74,6 +73,7 @@ struct Session {
   bool open = true;
   Duration round_trip = Duration::max();  // The shortest that either end has seen.
 
+  Mailbox::Summary summary;  // As its latest message reached the core.
   // When it was asked the last question whose answer the core has taken in.
   Time answered = Time::min();
   HashSet<std::uint64_t> awaiting_answer;  // Transactions that will then overrule one of its own.
@@ -90,7 +90,7 @@ struct Session {
   std::size_t drawn = 0;   // and the part that is beyond its own share.
 
   // Sequences of transaction ids that are in the log, and that must never be (S3).
-  boost::icl::interval_set<std::uint64_t> logged;
+  LoggedSequences logged;
   HashSet<std::uint64_t> fenced;
   std::size_t own_fences = 0;
   HashMap<std::string, std::size_t> others_fences;  // By the account that asked.

@@ -44,6 +44,7 @@ std::optional<PageId> LoadControl::jammed_page_for(const Transaction& transactio
 }
 
 bool LoadControl::release(Transaction& transaction) {
+  if (line_.empty()) return false;
   const auto place = places_.find(transaction.id());
   if (place == places_.end()) return false;
   const auto [in_line, page] = place->second;

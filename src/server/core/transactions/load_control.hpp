@@ -21,6 +21,9 @@ class LoadControl {
   LoadControl(const Settings& settings, const LockTable& locks)
       : settings_(settings), locks_(locks) {}
 
+  [[nodiscard]] bool may_hold_back(const Transaction& transaction) const {
+    return (locks_.stalled() >= settings_.jam || !line_.empty()) && transaction.lock_count() == 0;
+  }
   // For a transaction that has a step to take. Says whether it waits in the line.
   [[nodiscard]] bool holds_back(Transaction& transaction);
   // Takes it out of the line, and says whether it was there.

@@ -1,5 +1,6 @@
 #pragma once
 #include <array>
+#include <memory>
 #include <string>
 
 #include "core/sessions/session.hpp"
@@ -28,33 +29,44 @@ class Timeline {
     if (stage == stage_) return {};
     const Duration waited = stage_ == Stage::none ? Duration() : now - since_;
     if (stage_ != Stage::none) spent_[static_cast<std::size_t>(stage_)] += waited;
-    if (present_.session != 0 && waited >= longest_) {
-      longest_ = waited;
-      worst_ = std::move(present_);
+    if (blamed_) {
+      if (blamed_->present.session != 0 && waited >= blamed_->longest) {
+        blamed_->longest = waited;
+        blamed_->worst = std::move(blamed_->present);
+      }
+      blamed_->present = {};
     }
-    present_ = {};
     stage_ = stage;
     since_ = now;
     return waited;
   }
 
   // Of those that one wait is blamed on, the last counts.
-  void blame(Obstacle obstacle) { present_ = std::move(obstacle); }
+  void blame(Obstacle obstacle) {
+    if (!blamed_) blamed_ = std::make_unique<Blamed>();
+    blamed_->present = std::move(obstacle);
+  }
 
   [[nodiscard]] Stage stage() const { return stage_; }
   [[nodiscard]] Duration spent(Stage stage) const {
     return spent_[static_cast<std::size_t>(stage)];
   }
-  // Who caused the longest wait. Its session is zero if nobody did.
-  [[nodiscard]] const Obstacle& worst() const { return worst_; }
+  // Who caused the longest wait. Null if nobody did.
+  [[nodiscard]] const Obstacle* worst() const {
+    return blamed_ && blamed_->worst.session != 0 ? &blamed_->worst : nullptr;
+  }
 
  private:
+  struct Blamed {
+    Obstacle present;
+    Obstacle worst;
+    Duration longest{};
+  };
+
   Stage stage_ = Stage::none;
   Time since_;
   std::array<Duration, stages> spent_{};
-  Obstacle present_;
-  Obstacle worst_;
-  Duration longest_{};
+  std::unique_ptr<Blamed> blamed_;  // Most wait for nobody.
 };
 
 }  // namespace strake::core

@@ -38,11 +38,20 @@ struct Transaction : Locker {
     bool may_restart = true;
     unsigned restarts = 0;
     bool expects = false;  // Its locks are those of `expected`.
+
+    [[nodiscard]] static Step taking(const Wishes& wishes) {
+      Step step{.granted = wishes.granted};
+      step.wanted.reserve(wishes.all.size());
+      for (const Wish& wish : wishes.all)
+        step.wanted.push_back({Granule::of(wish.page), wish.lock(), wish.first});
+      return step;
+    }
   };
 
-  using Locker::Locker;
+  Transaction(std::uint64_t id, Session& by) : Locker(id), owner(by), session(by.id) {}
 
-  SessionId session = 0;
+  Session& owner;  // It is forgotten only after its transactions have ended.
+  SessionId session;
   Key key = 0;
   std::string label;
   Time began;
@@ -83,10 +92,16 @@ struct Transaction : Locker {
     bool reads = false;
     bool writes = false;
     bool operator==(const Intention&) const = default;
-  } intended;
-  HashSet<Granule> escalated;
-  bool wrote = false;               // An X lock alone does not say so.
-  std::size_t late_tree_pages = 0;  // Since it has had enough locks to take whole files.
+  };
+  // Its part in the Hierarchy.
+  struct {
+    std::optional<std::size_t> implicit_at;  // Its place in the list of those with no intentions.
+    bool is_wide = false;
+    Intention intended;
+    HashSet<Granule> escalated;
+    std::size_t late_tree_pages = 0;  // Since it has had enough locks to take whole files.
+  } above;
+  bool wrote = false;  // An X lock alone does not say so.
   bool runnable = false;
   bool has_asked = false;  // For a lock.
   bool search_for_deadlock = false;

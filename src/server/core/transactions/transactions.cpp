@@ -41,22 +41,22 @@ std::string describe(ObjectId object) {
 
 Transaction& Transactions::begin(Session& session, const protocol::Begin& begin, Time now) {
   auto& transaction = transactions_[++last_id_];
-  transaction = std::make_unique<Transaction>(last_id_);
-  transaction->session = session.id;
+  transaction = std::make_unique<Transaction>(last_id_, session);
   transaction->key = begin.key;
-  transaction->label = begin.label;
+  if (!begin.label.empty()) transaction->label = begin.label;
   transaction->began = now;
   transaction->born = now - std::clamp<Duration>(begin.age, 0s, 24h);
   transaction->retries = begin.retries;
   transaction->yields = begin.yields;
-  session.round_trip = std::min({session.round_trip, std::max(begin.round_trip, Duration{}),
-                                 session.mailbox().summary().round_trip});
+  session.round_trip = std::min(
+      {session.round_trip, std::max(begin.round_trip, Duration{}), session.summary.round_trip});
   transaction->far = session.round_trip >= settings_.far;
   // A far client would be slow to answer a callback, so there is no need to wait for one.
   if (transaction->far && !session.slow_callback.recent(now))
     session.holder->distrust(0, now + settings_.longest_patience);
   if (!transaction->far && begin.retries <= quick_retries) transaction->set_quick();
   locks_.set_lenient(*transaction, transaction->far);
+  hierarchy_.on_begin(*transaction);
   session.transactions[begin.key] = transaction.get();
   return *transaction;
 }
@@ -66,20 +66,6 @@ Transaction* Transactions::find(std::uint64_t id) const {
   return found != nullptr ? found->get() : nullptr;
 }
 
-template <class Take>
-bool Transactions::intend(Transaction& transaction, Granule granule, const Lock& lock,
-                          Take take) const {
-  const auto parents = above(granule);
-  if (parents.empty()) return true;
-  const Transaction::Intention intention{parents.back(), !lock.read.empty(), !lock.write.empty()};
-  if (intention == transaction.intended) return true;
-  const Lock needed = lock.intention();
-  if (!std::ranges::all_of(parents, [&](Granule parent) { return take(parent, needed); }))
-    return false;
-  transaction.intended = intention;
-  return true;
-}
-
 bool Transactions::verify_reads(Transaction& transaction,
                                 std::span<const protocol::PageObjects> reads) {
   // Copies of a page that is only locked are not recalled, and reading them is right.
@@ -87,45 +73,53 @@ bool Transactions::verify_reads(Transaction& transaction,
     const auto& pages = static_cast<const Transaction&>(committer).pages;
     return std::ranges::find(pages, page) != pages.end();
   };
-  std::optional<ObjectId> lost = sessions_.find(transaction.session)->mailbox().overwritten(reads);
+  std::optional<ObjectId> lost = transaction.owner.mailbox().overwritten(reads);
   for (const auto& [page, objects] : reads) {
-    if (!lost) lost = locks_.overwritten(transaction, page, objects, changes);
+    if (lost) break;
+    if (!locks_.is_locked(page)) continue;
+    lost = locks_.overwritten(transaction, page, objects, changes);
     if (lost) break;
     lost = locks_.being_certified(transaction, page, objects, changes);
     // Its client may have a lock there that the writer must still wait for.
     if (lost && !callbacks_.all_answered(page)) lost.reset();
   }
   if (!lost) return true;
+  const ObjectId object = *lost;
   probe<"cached read overwritten">();
   abort(transaction,
         {Cause::conflict,
-         fmt::format("{} changed after this transaction read it; run it again", describe(*lost)),
-         *lost});
+         fmt::format("{} changed after this transaction read it; run it again", describe(object)),
+         object});
   return false;
 }
 
 void Transactions::lock_reads(Transaction& transaction, std::span<protocol::PageObjects> reads,
                               Time now) {
-  const std::size_t others =
-      sessions_.find(transaction.session)->locked_ranges - transaction.runs();
+  const std::size_t others = transaction.owner.locked_ranges - transaction.runs();
+  const bool ignores_hierarchy = hierarchy_.may_ignore(transaction, reads.size());
+  const Lock reading{.read = {.intends = true}};
+  transaction.reserve(reads.size());
   for (protocol::PageObjects& read : reads) {
+    if (read.objects.empty()) continue;
     const Granule page = Granule::of(read.page);
-    Lock lock = Lock::reading(std::move(read.objects));
-    confirm(transaction, page, lock);
-    if (lock.read.empty() || covered_from_above(transaction, page, lock)) continue;
+    confirm(transaction, page, read.objects);
+    if (!ignores_hierarchy && hierarchy_.covers(transaction, page, reading)) continue;
+    Wish wish{.page = read.page, .read = &read.objects};
     // It is too late to refuse these reads, but the whole page is only one run.
-    if (others + transaction.runs() + lock.runs() > settings_.locked_ranges &&
+    if (others + transaction.runs() + wish.runs() > settings_.locked_ranges &&
         !locks_.overwritten(transaction, read.page, ObjectSet::all()) &&
         !locks_.being_certified(transaction, read.page, ObjectSet::all())) {
-      lock = Lock::of(Mode::s);
+      read.objects = ObjectSet::all();
     }
-    intend(transaction, page, lock, [&](Granule parent, const Lock& intention) {
-      locks_.impose(transaction, parent, intention, now);
-      return true;
-    });
-    const std::size_t before = transaction.lock_count();
-    locks_.impose(transaction, page, lock, now);
-    escalate(transaction, page, transaction.lock_count() > before);
+    if (!ignores_hierarchy) {
+      hierarchy_.intend(transaction, page, reading, now,
+                        [&](Granule parent, const Lock& intention) {
+                          locks_.impose(transaction, parent, intention, now);
+                          return true;
+                        });
+    }
+    locks_.impose(transaction, wish, now);
+    if (!ignores_hierarchy) escalate(transaction, page, wish.first, now);
   }
   if (!reads.empty() && load_control_.release(transaction)) wake(transaction.id());
   // The locks that its step has taken may now stand for these reads.
@@ -138,43 +132,70 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
   recount(transaction);
 }
 
-bool Transactions::add_step(Transaction& transaction, Transaction::Step step) {
-  std::erase_if(step.wanted, [&](const Transaction::Wanted& wanted) {
-    const Lock* held = transaction.lock_on(wanted.granule);
-    if (held == nullptr || !held->covers(wanted.lock)) return false;
-    // It has no intention on the file if it locked the page before that belonged to one.
-    if (!wanted.lock.write.empty() && wanted.granule.level == Level::page) {
-      const Lock* on_file = transaction.lock_on(above(wanted.granule).back());
-      if (on_file == nullptr || !on_file->covers(wanted.lock.intention())) return false;
+bool Transactions::lock_at_once(Transaction& transaction, Wishes& wishes, Time now) {
+  auto& [all, granted] = wishes;
+  std::size_t runs = transaction.owner.locked_ranges;
+  for (const Wish& wish : all) runs += wish.runs();
+  if (!transaction.steps.empty() || !hierarchy_.may_ignore(transaction, all.size()) ||
+      all.size() > settings_.steps_per_turn || runs > settings_.locked_ranges ||
+      load_control_.may_hold_back(transaction)) {
+    return false;
+  }
+  transaction.reserve(all.size());
+  for (; granted < all.size() && locks_.try_acquire(transaction, all[granted], now); ++granted) {
+    if (const Wish& wish = all[granted]; wish.read != nullptr)
+      confirm(transaction, Granule::of(wish.page), *wish.read);
+  }
+  steps_taken += granted;
+  recount(transaction);
+  return granted == all.size();
+}
+
+bool Transactions::lock(Transaction& transaction, Wishes& wishes, Time now) {
+  return lock_at_once(transaction, wishes, now) ||
+         add_step(transaction, Transaction::Step::taking(wishes), now);
+}
+
+bool Transactions::add_step(Transaction& transaction, Transaction::Step step, Time now) {
+  const auto is_held = [&](const Transaction::Wanted& wanted) {
+    const auto held = locks_.lock_of(transaction, wanted.granule);
+    if (!held || !held->covers(wanted.lock) ||
+        hierarchy_.lacks_intention(transaction, wanted.granule, wanted.lock)) {
+      return false;
     }
-    confirm(transaction, wanted.granule, wanted.lock);
+    confirm(transaction, wanted.granule, wanted.lock.read.objects);
     return true;
-  });
+  };
+  std::vector<Transaction::Wanted>& wanted = step.wanted;
+  const auto rest = wanted.begin() + static_cast<std::ptrdiff_t>(step.granted);
+  wanted.erase(std::remove_if(rest, wanted.end(), is_held), wanted.end());
   if (!fits(transaction, step)) return false;
-  queue_step(transaction, std::move(step));
+  queue_step(transaction, std::move(step), now);
   recount(transaction);
   return true;
 }
 
 bool Transactions::fits(const Transaction& transaction, const Transaction::Step& step) const {
-  const std::size_t before = sessions_.find(transaction.session)->locked_ranges;
+  const auto rest = std::span(step.wanted).subspan(step.granted);
+  const std::size_t before = transaction.owner.locked_ranges;
   std::size_t after = before;
-  for (const Transaction::Wanted& wanted : step.wanted) after += wanted.lock.runs();
+  for (const Transaction::Wanted& wanted : rest) after += wanted.lock.runs();
   if (after <= settings_.locked_ranges) return true;
   after = before;  // They may join runs that it holds.
-  for (auto [granule, lock, first] : step.wanted) {
-    if (covered_from_above(transaction, granule, lock)) continue;
-    const Lock* held = transaction.lock_on(granule);
-    if (held != nullptr) lock.add(*held);
-    after += lock.runs() - (held != nullptr ? held->runs() : 0);
+  for (auto [granule, lock, first] : rest) {
+    if (hierarchy_.covers(transaction, granule, lock)) continue;
+    const auto held = locks_.lock_of(transaction, granule);
+    if (held) lock.add(*held);
+    after += lock.runs() - (held ? held->runs() : 0);
   }
   return after <= std::max(before, settings_.locked_ranges);
 }
 
 // Locks that no request awaits share a step, so there are hardly more steps than requests.
-void Transactions::queue_step(Transaction& transaction, Transaction::Step step) {
+void Transactions::queue_step(Transaction& transaction, Transaction::Step step, Time now) {
   transaction.pending.weight += weight_of(step);
-  for (const Transaction::Wanted& wanted : step.wanted) {
+  for (const Transaction::Wanted& wanted : std::span(step.wanted).subspan(step.granted)) {
+    if (wanted.granule.level < Level::page) hierarchy_.on_wide_request(transaction, now);
     transaction.pending.runs += wanted.lock.runs();
     transaction.pending.weight += wanted.lock.weight();
   }
@@ -188,7 +209,7 @@ void Transactions::queue_step(Transaction& transaction, Transaction::Step step) 
 }
 
 void Transactions::recount(Transaction& transaction) {
-  Session& session = *sessions_.find(transaction.session);
+  Session& session = transaction.owner;
   const Transaction::Load load{transaction.runs() + transaction.pending.runs,
                                transaction.weight() + transaction.pending.weight};
   session.locked_ranges += load.runs - transaction.counted.runs;
@@ -203,9 +224,6 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
   }
   Transaction::Step& step = transaction.steps.front();
   const std::size_t enough = step.granted + settings_.steps_per_turn;
-  if (step.granted == 0 && !transaction.waiting() && step.wanted.size() <= enough) {
-    for (const Transaction::Wanted& wanted : step.wanted) locks_.warm(wanted.granule);
-  }
   for (; step.granted < step.wanted.size(); ++step.granted) {
     if (step.granted == enough) {
       probe<"locking paused">();
@@ -216,17 +234,18 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
     ++steps_taken;
     Transaction::Wanted& wanted = step.wanted[step.granted];
     const bool covered =
-        !transaction.waiting() && covered_from_above(transaction, wanted.granule, wanted.lock);
-    wanted.first = transaction.lock_on(wanted.granule) == nullptr;
+        !transaction.waiting() && hierarchy_.covers(transaction, wanted.granule, wanted.lock);
+    wanted.first = !locks_.holds(transaction, wanted.granule);
     if (!covered && !acquire_one(transaction, wanted, now)) {
       recount(transaction);
       review(transaction, now);
       return false;
     }
-    if (!step.expects) confirm(transaction, wanted.granule, wanted.lock);
+    if (!step.expects) confirm(transaction, wanted.granule, wanted.lock.read.objects);
     transaction.pending.runs -= wanted.lock.runs();
     transaction.pending.weight -= wanted.lock.weight();
-    if (!covered && wanted.lock.write.empty()) escalate(transaction, wanted.granule, wanted.first);
+    if (!covered && wanted.lock.write.empty())
+      escalate(transaction, wanted.granule, wanted.first, now);
   }
   transaction.pending.weight -= weight_of(step);
   recount(transaction);
@@ -259,7 +278,7 @@ bool Transactions::restart_step(Transaction& holder, std::optional<ObjectId> hel
     ++steps_taken;
     holder.pending.runs += lock.runs();
     holder.pending.weight += lock.weight();
-    if (first && granule.level == Level::page && holder.lock_on(granule) != nullptr)
+    if (first && granule.level == Level::page && locks_.holds(holder, granule))
       locks_.revoke(holder, granule);
   }
   if (keeps_place) {
@@ -287,7 +306,7 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
     const bool was_waiting = transaction.waiting();
     if (locks_.acquire(transaction, granule, lock, now)) {
       if (was_waiting) {
-        transaction.granted_in = sessions_.find(transaction.session)->mailbox().summary().sent + 1;
+        transaction.granted_in = transaction.owner.mailbox().summary().sent + 1;
         transaction.granted_at = now;
         note_wait(transaction, now);
       }
@@ -303,7 +322,7 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
     return false;
   };
   return (transaction.awaits(wanted.granule) ||
-          intend(transaction, wanted.granule, wanted.lock, take)) &&
+          hierarchy_.intend(transaction, wanted.granule, wanted.lock, now, take)) &&
          take(wanted.granule, wanted.lock);
 }
 
@@ -313,50 +332,13 @@ bool Transactions::outwait(Transaction& transaction, Time now) {
   return false;
 }
 
-SmallVector<Granule, 2> Transactions::above(Granule granule) const {
-  if (granule.level == Level::database || granule.level == Level::neighbourhood) return {};
-  if (granule.level == Level::file || !space_.exists(extent_of(granule.id))) return {Granule{}};
-  return {Granule{}, Granule::of(space_[extent_of(granule.id)].file)};
-}
-
-bool Transactions::covered_from_above(const Transaction& transaction, Granule granule,
-                                      const Lock& lock) const {
-  if (!transaction.reads_widely() || !lock.write.empty()) return false;
-  return std::ranges::any_of(above(granule), [&](Granule parent) {
-    const Lock* held = transaction.lock_on(parent);
-    return held != nullptr && held->read.objects.is_all();
-  });
-}
-
-void Transactions::escalate(Transaction& transaction, Granule page, bool first_lock) {
-  if (transaction.lock_count() < settings_.locks_before_files || page.level != Level::page ||
-      transaction.phase != Phase::running) {
-    return;
-  }
-  const auto parents = above(page);
-  const Granule wider =
-      transaction.lock_count() < settings_.locks_before_database ? parents.back() : parents.front();
-  // Every large object is in this file, and is locked by its own id.
-  if (wider == Granule::of(chunk_file)) return;
-  // Every name and index is in this file, so lookups in a few pages must not lock it, unless they
-  // would soon be refused for their session's ranges.
-  if (wider == Granule::of(tree_file)) {
-    if (first_lock) ++transaction.late_tree_pages;
-    const std::size_t runs =
-        std::max(transaction.runs(), sessions_.find(transaction.session)->locked_ranges);
-    if (transaction.late_tree_pages < settings_.locks_before_files &&
-        runs < settings_.locked_ranges / 4) {
-      return;
-    }
-  }
-  ++steps_taken;
-  if (!transaction.escalated.insert(wider).second) return;
-  probe<"locks escalated">();
-  queue_step(transaction, {.wanted = {{wider, Lock::of(Mode::s)}}});
+void Transactions::escalate(Transaction& transaction, Granule page, bool first_lock, Time now) {
+  if (const auto wider = hierarchy_.escalation(transaction, page, first_lock))
+    queue_step(transaction, {.wanted = {{*wider, Lock::of(Mode::s)}}}, now);
 }
 
 void Transactions::abort(Transaction& transaction, const Failure& failure) {
-  const Session& session = *sessions_.find(transaction.session);
+  const Session& session = transaction.owner;
   session.mailbox().post(protocol::Loss{transaction.key, failure});
   sessions_.wake(session);
   withdraw(transaction, failure);
@@ -365,7 +347,7 @@ void Transactions::abort(Transaction& transaction, const Failure& failure) {
 void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
   check(transaction.phase != Phase::logged, "C11: a transaction in the log cannot lose");
   if (transaction.aborted) *transaction.aborted = true;
-  const Session& session = *sessions_.find(transaction.session);
+  const Session& session = transaction.owner;
   for (const Transaction::Step& step : transaction.steps) {
     if (step.request != 0) sessions_.reply({session.id, step.request}, failure);
   }
@@ -380,20 +362,18 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
 void Transactions::end(Transaction& transaction) {
   forget_absences(transaction);
   load_control_.release(transaction);
+  hierarchy_.on_end(transaction);
   const bool cleared = clear_away(transaction);
   redo_bytes_ -= transaction.redo_bytes;
   set_invited(transaction, 0);
-  if (Session* session = sessions_.find(transaction.session)) {
-    session->locked_ranges -= transaction.counted.runs;
-    session->lock_weight -= transaction.counted.weight;
-    session->transactions.erase(transaction.key);
-  }
-  if (!cleared) {
-    probe<"locks freed in slices">();
-    transaction.parts.clear();
-    ended_.push_back(std::move(transactions_.at(transaction.id())));
-  }
-  transactions_.erase(transaction.id());
+  Session& session = transaction.owner;
+  session.locked_ranges -= transaction.counted.runs;
+  session.lock_weight -= transaction.counted.weight;
+  session.transactions.erase(transaction.key);
+  if (!cleared) probe<"locks freed in slices">();
+  const auto listed = transactions_.find(transaction.id());
+  (cleared ? spent_ : ended_).push_back(std::move(listed->second));
+  transactions_.erase(listed);
 }
 
 // Until then its pages are not retained, and that is all that anyone can notice.
@@ -427,7 +407,9 @@ void Transactions::wake_at(std::uint64_t id, Time when) {
 }
 
 Transaction* Transactions::next_runnable() {
-  for (const std::uint64_t id : locks_.take_woken()) wake(id);
+  if (locks_.has_woken()) {
+    for (const std::uint64_t id : locks_.take_woken()) wake(id);
+  }
   for (const std::uint64_t id : callbacks_.take_woken()) wake(id);
   Transaction* next = nullptr;
   for (; next == nullptr && !runnable_.empty(); runnable_.pop_front())
@@ -437,7 +419,10 @@ Transaction* Transactions::next_runnable() {
 }
 
 void Transactions::on_timer(Time now) {
-  std::erase_if(ended_, [&](const auto& transaction) { return clear_away(*transaction); });
+  for (std::unique_ptr<Transaction>& transaction : ended_) {
+    if (clear_away(*transaction)) spent_.push_back(std::move(transaction));
+  }
+  ended_.erase(std::remove(ended_.begin(), ended_.end(), nullptr), ended_.end());
   for (std::size_t i = 0; i < settings_.starts_per_turn; ++i) {
     if (const Transaction* next = load_control_.take_next(now)) wake(next->id());
   }

@@ -6,6 +6,7 @@
 
 #include "core/allocation/space_map.hpp"
 #include "core/locks/callbacks.hpp"
+#include "core/transactions/hierarchy.hpp"
 #include "core/transactions/load_control.hpp"
 #include "core/transactions/transaction.hpp"
 
@@ -38,8 +39,12 @@ class Transactions {
                                   std::span<const protocol::PageObjects> reads);
   // Turns them into S locks, before any other transaction runs.
   void lock_reads(Transaction& transaction, std::span<protocol::PageObjects> reads, Time now);
+  // Grants the wishes in order, as far as there is no need to wait. Says whether that was all.
+  [[nodiscard]] bool lock_at_once(Transaction& transaction, Wishes& wishes, Time now);
   // Adds nothing, and says so, if the session would have too many locks.
-  [[nodiscard]] bool add_step(Transaction& transaction, Transaction::Step step);
+  [[nodiscard]] bool add_step(Transaction& transaction, Transaction::Step step, Time now);
+  // Both in turn, for locks that no request awaits.
+  [[nodiscard]] bool lock(Transaction& transaction, Wishes& wishes, Time now);
   // Takes the first step's locks, and says whether it has them all.
   [[nodiscard]] bool acquire(Transaction& transaction, Time now);
   // Decides whether a certifier holds back new readers. It is `settled` once its callbacks are.
@@ -48,7 +53,7 @@ class Transactions {
   [[nodiscard]] bool outwait(Transaction& transaction, Time now);
 
   // These two are in transactions_expected.cpp. Call the first before adding any step.
-  void expect(Transaction& transaction, std::vector<protocol::PageObjects> reads);
+  void expect(Transaction& transaction, std::vector<protocol::PageObjects> reads, Time now);
   // Takes back the locks of what it has only expected to read.
   void stop_expecting(Transaction& transaction, Time now);
 
@@ -64,8 +69,11 @@ class Transactions {
   void withdraw(Transaction& transaction, const Failure& failure);
   // Its client has ended it, having seen messages up to `seen`.
   void abandon(Transaction& transaction, const Failure& failure, MessageNumber seen, Time now);
-  // Releases everything and destroys the transaction.
+  // Releases everything, and forgets the transaction.
   void end(Transaction& transaction);
+  // Those that have ended since the last call. Freeing them takes a while, and needs no latch.
+  using Spent = SmallVector<std::unique_ptr<Transaction>, 8>;
+  [[nodiscard]] Spent take_spent() { return std::exchange(spent_, {}); }
 
   void wake(std::uint64_t id);
   // Wakes it with the timer, once the messages that have arrived are served.
@@ -106,16 +114,10 @@ class Transactions {
 
   [[nodiscard]] Lesson& lesson_of(Granule granule, Time now);
 
-  [[nodiscard]] SmallVector<Granule, 2> above(Granule granule) const;
-  // Calls `take(Granule, Lock)` for the intention locks that `lock` needs, until one fails.
-  template <class Take>
-  bool intend(Transaction& transaction, Granule granule, const Lock& lock, Take take) const;
-  [[nodiscard]] bool covered_from_above(const Transaction& transaction, Granule granule,
-                                        const Lock& lock) const;
   [[nodiscard]] bool acquire_one(Transaction& transaction, const Transaction::Wanted& wanted,
                                  Time now);
   [[nodiscard]] bool fits(const Transaction& transaction, const Transaction::Step& step) const;
-  void queue_step(Transaction& transaction, Transaction::Step step);
+  void queue_step(Transaction& transaction, Transaction::Step step, Time now);
   // Has a waiter give up what its first step has taken, and begin that again. Says
   // whether it did: not after `most` times, nor if it would keep what is `held`.
   [[nodiscard]] bool restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
@@ -126,7 +128,7 @@ class Transactions {
   void recount(Transaction& transaction);
   // Frees a turn's worth of what an ended transaction held, and says whether that was all.
   bool clear_away(Transaction& transaction);
-  void escalate(Transaction& transaction, Granule page, bool first_lock);
+  void escalate(Transaction& transaction, Granule page, bool first_lock, Time now);
 
   // These are in transactions_waits.cpp.
   void review(Transaction& waiter, Time now);
@@ -154,7 +156,10 @@ class Transactions {
 
   // These are in transactions_expected.cpp.
   // N17: its client may now rely on the lock.
-  static void confirm(Transaction& transaction, Granule granule, const Lock& lock);
+  static void confirm(Transaction& transaction, Granule granule, const ObjectSet& read) {
+    if (!transaction.expected.empty()) confirm_expected(transaction, granule, read);
+  }
+  static void confirm_expected(Transaction& transaction, Granule granule, const ObjectSet& read);
   void review_expecting(Transaction& waiter, Time now);
   // For a holder that only expects to read what another wants. Gives the time to look again.
   [[nodiscard]] Time outwait_expected(Transaction& holder, Time since, Time now);
@@ -173,19 +178,21 @@ class Transactions {
   const SpaceMap& space_;
   Callbacks& callbacks_;
   LockTable locks_{settings_.longest_patience};
+  Hierarchy hierarchy_{settings_, space_, locks_};
   LoadControl load_control_{settings_, locks_};
   HashMap<std::uint64_t, std::unique_ptr<Transaction>> transactions_;
-  std::vector<std::unique_ptr<Transaction>> ended_;  // And not yet cleared away.
+  Spent ended_;  // And not yet cleared away.
+  Spent spent_;
   HashMap<tree::KeyPrint, SmallVector<Transaction*, 1>> absences_;
   std::uint64_t last_id_ = 0;
   std::deque<std::uint64_t> runnable_;
   std::map<std::uint64_t, Time> reviews_;  // When a waiter can next overrule someone, or go on.
   Time next_review_ = never;
-  std::array<Lesson, 251> lessons_{};  // Granules share these, and the latest wins.
   std::size_t redo_bytes_ = 0;
   std::size_t invited_bytes_ = 0;
   std::uint64_t deadlocks_ = 0;
   std::uint64_t overrulings_ = 0;
+  std::array<Lesson, 251> lessons_{};  // Granules share these, and the latest wins.
 };
 
 }  // namespace strake::core

@@ -34,7 +34,7 @@ std::optional<Time> Transactions::ask_to_trade(const Blocker& blocker, const Tra
   if (leaf == 0 || serial_of(blocker.object) != tree::header_serial || !is_of_a_tree(leaf)) {
     return std::nullopt;
   }
-  const Lock& held = *holder.lock_on(Granule::of(leaf));
+  const Lock& held = *holder.lock_in_entry(Granule::of(leaf));
   if (held.read.objects.is_all() || held.write.objects.contains(tree::header_serial)) {
     return std::nullopt;
   }
@@ -44,7 +44,7 @@ std::optional<Time> Transactions::ask_to_trade(const Blocker& blocker, const Tra
   const Time until = first + settings_.first_patience + round_trip_allowance(holder);
   if (now >= until) return std::nullopt;
   if (now >= next) {
-    const Session& session = *sessions_.find(holder.session);
+    const Session& session = holder.owner;
     session.mailbox().post_reshaping(leaf);
     sessions_.wake(session);
     next = now + std::max<Duration>(time_to_commit, now - first);
@@ -63,8 +63,8 @@ bool Transactions::trade(Transaction& transaction, const protocol::Trade& trade,
     transaction.pending.weight += absence_weight;
   }
   // A lock on the whole file may stand in for the header's.
-  const Lock* held = transaction.lock_on(Granule::of(trade.leaf));
-  if (held != nullptr && held->read.objects.contains(tree::header_serial)) {
+  const auto held = locks_.lock_of(transaction, Granule::of(trade.leaf));
+  if (held && held->read.objects.contains(tree::header_serial)) {
     probe<"header traded">();
     // Of the commits that have been searched, only this one can add the keys in unlocked buckets.
     if (Locker* writer =

@@ -7,7 +7,8 @@
 
 namespace strake::core {
 
-void Transactions::expect(Transaction& transaction, std::vector<protocol::PageObjects> reads) {
+void Transactions::expect(Transaction& transaction, std::vector<protocol::PageObjects> reads,
+                          Time now) {
   // Nobody waits for a guess from afar, or from an unknown distance. Trades move the locks on
   // trees.
   if (transaction.far || transaction.yields) return;
@@ -15,20 +16,25 @@ void Transactions::expect(Transaction& transaction, std::vector<protocol::PageOb
     return read.objects.empty() || is_of_a_tree(read.page);
   });
   if (reads.empty()) return;
-  Transaction::Step step{.may_restart = false, .expects = true};
-  step.wanted.reserve(reads.size());
-  for (const auto& [page, objects] : reads)
-    step.wanted.push_back({Granule::of(page), Lock::reading(objects)});
-  if (add_step(transaction, std::move(step))) transaction.expected = std::move(reads);
+  Wishes wishes;
+  for (const auto& [page, objects] : reads) wishes.all.push_back({.page = page, .read = &objects});
+  if (!lock_at_once(transaction, wishes, now)) {
+    Transaction::Step step = Transaction::Step::taking(wishes);
+    step.may_restart = false;
+    step.expects = true;
+    if (!add_step(transaction, std::move(step), now)) return;
+  }
+  transaction.expected = std::move(reads);
 }
 
-void Transactions::confirm(Transaction& transaction, Granule granule, const Lock& lock) {
-  if (granule.level != Level::page || lock.read.empty()) return;
+void Transactions::confirm_expected(Transaction& transaction, Granule granule,
+                                    const ObjectSet& read) {
+  if (granule.level != Level::page || read.empty()) return;
   const auto expected =
       std::ranges::find(transaction.expected, granule.id, &protocol::PageObjects::page);
   if (expected == transaction.expected.end()) return;
   probe<"expected read confirmed">();
-  expected->objects = expected->objects.without(lock.read.objects);
+  expected->objects = expected->objects.without(read);
 }
 
 void Transactions::stop_expecting(Transaction& transaction, Time now) {
@@ -45,7 +51,7 @@ void Transactions::stop_expecting(Transaction& transaction, Time now) {
     wake(transaction.id());
   }
   for (const auto& [page, objects] : std::exchange(transaction.expected, {})) {
-    if (!objects.empty() && transaction.lock_on(Granule::of(page)) != nullptr)
+    if (!objects.empty() && locks_.holds(transaction, Granule::of(page)))
       locks_.release_reads(transaction, page, objects);
   }
   if (transaction.waiting()) {  // Those locks may have let it pass others.
@@ -65,7 +71,7 @@ void Transactions::review_expecting(Transaction& waiter, Time now) {
 }
 
 Time Transactions::outwait_expected(Transaction& holder, Time since, Time now) {
-  const Duration travel = sessions_.find(holder.session)->round_trip;
+  const Duration travel = holder.owner.round_trip;
   const Time limit = since + settings_.patience_for_expected + travel;
   if (now < limit) return limit;
   probe<"expected read's lock taken back">();

@@ -23,7 +23,7 @@ bool encloses(const Transaction& outer, const Transaction& inner) {
 }
 
 bool has_read(const Transaction& reader, ObjectId object) {
-  const Lock* held = reader.lock_on(Granule::of(page_of(object)));
+  const Lock* held = reader.lock_in_entry(Granule::of(page_of(object)));
   return held != nullptr && held->read.objects.contains(serial_of(object));
 }
 
@@ -194,7 +194,7 @@ Time Transactions::safe_until(Transaction& holder, Time since, const Transaction
   // Its clock stands still, so there is no need to look as often as what is left on it.
   if (in_turn && holder.waiting() && now < spent)
     spent = std::min(std::max(spent, now + settings_.first_patience), limit);
-  Session& session = *sessions_.find(holder.session);
+  Session& session = holder.owner;
   const Time answered_by = std::min(spent + round_trip_allowance(holder), limit);
   if (!waiter.yields)
     holder.overruled_at =
@@ -208,8 +208,7 @@ Time Transactions::safe_until(Transaction& holder, Time since, const Transaction
 }
 
 Duration Transactions::round_trip_allowance(const Transaction& transaction) const {
-  return std::min(2 * sessions_.find(transaction.session)->mailbox().summary().round_trip,
-                  settings_.read_lease);
+  return std::min(2 * transaction.owner.mailbox().summary().round_trip, settings_.read_lease);
 }
 
 // The head of an overloaded queue is always about to time out, or to be overruled for another lock.
@@ -246,7 +245,7 @@ void Transactions::ask_for_answer(Session& session, Time now) {
 
 // The mailbox has the answer sooner, but the same message may hold the commit that is in time.
 void Transactions::on_answer(Session& session, Time now) {
-  const Time answered = session.mailbox().summary().answered;
+  const Time answered = session.summary.answered;
   if (std::exchange(session.answered, answered) == answered) return;
   for (const std::uint64_t id : std::exchange(session.awaiting_answer, {})) wake_at(id, now);
 }
@@ -264,8 +263,8 @@ void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycl
     wake(reader->id());
     return wake(waiter.id());
   }
-  const auto only_reads = [&](const Transaction& member) {
-    return sessions_.find(member.session)->peer.role == Role::read_only;
+  const auto only_reads = [](const Transaction& member) {
+    return member.owner.peer.role == Role::read_only;
   };
   std::ranges::sort(cycle, std::greater(), [&](const Blocker& blocker) {
     const Transaction& member = owner(blocker);
@@ -301,14 +300,14 @@ void Transactions::overrule(std::uint64_t id, const Transaction& waiter, ObjectI
   const Failure failure{
       Cause::conflict,
       fmt::format("{} needed {}, which this transaction had held for too long; run it again{}",
-                  describe(*sessions_.find(waiter.session), waiter.label), describe(object),
+                  describe(waiter.owner, waiter.label), describe(object),
                   protocol::advice_to_claim),
       object};
   if (holder.granted_in != 0 && !holder.waiting()) {
     Duration& turn = lesson_of(holder.awaited, now).turn;
     turn = std::min(std::max(turn, 2 * (now - holder.granted_at)), settings_.longest_patience / 2);
   }
-  ask_for_answer(*sessions_.find(holder.session), now);  // Its link may have slowed.
+  ask_for_answer(holder.owner, now);  // Its link may have slowed.
   if (holder.wrote) {
     probe<"writer overruled">();
     return abort(holder, failure);
@@ -319,7 +318,7 @@ void Transactions::overrule(std::uint64_t id, const Transaction& waiter, ObjectI
 
 // C11: all that it has read is still current, so it can read on in this state.
 void Transactions::make_view(Transaction& holder, const Failure& failure, Time now) {
-  const Session& session = *sessions_.find(holder.session);
+  const Session& session = holder.owner;
   session.mailbox().overrule(holder.key, failure, now);
   sessions_.wake(session);
   withdraw(holder, failure);
