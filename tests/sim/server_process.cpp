@@ -14,8 +14,7 @@ ServerProcess::ServerProcess(Scheduler& scheduler, Machine& machine, ServerOptio
       machine_(machine),
       options_(std::move(options)),
       on_exit_(std::move(on_exit)),
-      flush_signal_(scheduler),
-      index_signal_(scheduler) {}
+      log_signal_(scheduler) {}
 
 void ServerProcess::start(Disk& disk) {
   thread([this, &disk] { recover(disk); });
@@ -24,8 +23,7 @@ void ServerProcess::start(Disk& disk) {
 void ServerProcess::end(Exit exit, const std::string& reason) {
   if (std::exchange(ended_, true)) return;
   scheduler_.trace("server ends: {}", reason);
-  flush_signal_.notify();
-  index_signal_.notify();
+  log_signal_.notify();
   if (follower_) follower_->on_end();
   on_exit_(exit, reason);
 }
@@ -114,23 +112,24 @@ void ServerProcess::serve() {
 
 void ServerProcess::run_store() {
   driver_.emplace(*store_, static_cast<LogDriver::Host&>(*this));
-  thread([this] { write_log(); });
-  thread([this] { index(); });
+  for (int i = 0; i < 2; ++i) thread([this] { move_log(); });
   for (Duration& last_step : last_steps_) thread([this, &last_step] { maintain(last_step); });
   for (unsigned i = 0; i < options_.readers; ++i) thread([this] { read_for_commits(); });
 }
 
-void ServerProcess::flush() {
-  flush_wanted_ = true;
-  flush_signal_.notify(options_.thread_latency);
+void ServerProcess::flush() { driver_->on_work(); }
+
+void ServerProcess::wake() {
+  step_wanted_ = true;
+  log_signal_.notify(options_.thread_latency);
 }
 
-void ServerProcess::write_log() {
+void ServerProcess::move_log() {
   for (Time due = never; !ended_;) {
-    if (std::exchange(flush_wanted_, false) || due <= now()) {
-      due = driver_->write();
+    if (due <= now() || std::exchange(step_wanted_, false)) {
+      due = driver_->step();
     } else {
-      flush_signal_.wait(due == never ? 1h : machine_.until(due));
+      log_signal_.wait(due == never ? 1h : machine_.until(due));
     }
   }
 }
@@ -142,19 +141,9 @@ Duration ServerProcess::indexing_latency() {
   return scheduler_.dice().scale(longest / 16, longest);
 }
 
-void ServerProcess::wake_indexer() {
-  index_wanted_ = true;
-  index_signal_.notify(indexing_latency());
-}
-
-void ServerProcess::index() {
-  while (!ended_) {
-    if (std::exchange(index_wanted_, false)) {
-      driver_->index();
-    } else {
-      index_signal_.wait(1h);
-    }
-  }
+void ServerProcess::await_followers(CommitNumber durable) {
+  if (follower_) follower_->await(durable);
+  if (options_.longest_indexing > options_.thread_latency) rest(indexing_latency());
 }
 
 void ServerProcess::publish(Forced forced) {

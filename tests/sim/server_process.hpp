@@ -11,7 +11,7 @@ class ServerProcess;
 class Follower {
  public:
   virtual ~Follower() = default;
-  // Both may wait. The first comes before anybody is served, and the second after each force.
+  // Both may wait. The first comes before anybody is served, and the second before each indexing.
   virtual void start() = 0;
   virtual void await(CommitNumber forced) = 0;
   // Wakes its threads.
@@ -79,17 +79,15 @@ class ServerProcess : private serving::Host,
   void serve();
   void run_store();
   void flush() override;
-  void wake_indexer() override;
-  void publish(Forced forced) override;
-  // Both may wait.
+  // It may wait.
   void start_follower();
-  void await_followers(CommitNumber forced) override {
-    if (follower_) follower_->await(forced);
-  }
 
   std::optional<Store> store_;
 
  private:
+  void wake() override;
+  void publish(Forced forced) override;
+  void await_followers(CommitNumber durable) override;
   void set_timer(Time due) override;
   void defer(serving::Job job) override;
   void halt(const std::string& reason) override { end(Exit::halted, reason); }
@@ -108,8 +106,7 @@ class ServerProcess : private serving::Host,
   [[nodiscard]] Duration indexing_latency();
 
   void check_locks(const core::Parts& core, Time now);
-  void write_log();
-  void index();
+  void move_log();
   void tell_of_forces();
   void maintain(Duration& last_step);
   void read_for_commits();
@@ -126,10 +123,8 @@ class ServerProcess : private serving::Host,
   std::vector<std::shared_ptr<ClientSocket>> sockets_;  // Closed ones too.
   std::deque<std::pair<Duration, Forced>> forced_;      // With the true time at which each is told.
   std::vector<Duration> last_steps_ = std::vector<Duration>(options_.maintainers);
-  Signal flush_signal_;
-  bool flush_wanted_ = false;
-  Signal index_signal_;
-  bool index_wanted_ = false;
+  Signal log_signal_;
+  bool step_wanted_ = false;
   std::uint64_t run_id_ = 0;  // A single server's epoch.
   std::uint64_t longest_turn_ = 0;
   Time timer_ = never;

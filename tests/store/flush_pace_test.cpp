@@ -17,7 +17,8 @@ class PacedLog : public testing::Test {
     for (const Time end = now + span; now < end;) {
       const Time began = std::max(now, pace.next_force());
       now = force(began);
-      pace.note(began, now);
+      pace.on_force(began);
+      pace.note(now - began, now);
       stalls += now - began > 20ms ? 1 : 0;
     }
     return stalls;

@@ -28,12 +28,11 @@ TEST(StoreFollowing, KF2SkipsResentCommitsThatItsCheckpointHolds) {
   std::ranges::fill(segment.subspan(log.groups.at(0).size()), std::byte{});
 
   Store standby(rig.disk, options, AsMember{.in_doubt = true, .may_lose_end = true});
-  storage::ReplicatedLog& own = standby.replica().log();
-  own.listen({.on_forced = [] {}});
+  storage::LogPipeline& own = standby.replica().log();
   for (const Buffer& group : std::span(log.groups).subspan(1)) {
     ASSERT_EQ(own.accept(group.bytes(), false).result, Acceptance::Result::accepted);
   }
-  while (own.force([](CommitNumber /*commit*/) {})) {
+  while (own.force()) {
   }
   ASSERT_TRUE(own.note_durable(own.progress().forced));
   std::ignore = own.index();

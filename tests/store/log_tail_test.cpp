@@ -115,16 +115,6 @@ TEST_F(FedFollower, IsToldIfTheLogWillNeverHaveWhatItGot) {
   EXPECT_THROW(std::ignore = rig.store->tail().is_confirmed(), DiskError);
 }
 
-TEST_F(FedFollower, IsAwaitedBeforeACommitCanBecomeVisible) {
-  CommitNumber awaited = 0;
-  rig.store->force([&](CommitNumber forced) {
-    awaited = forced;
-    EXPECT_FALSE(rig.store->index());
-  });
-  EXPECT_EQ(awaited, 1);
-  EXPECT_TRUE(rig.store->index());
-}
-
 TEST(LogTail, AFollowerThatTrailsGoesFromTheDiskToMemoryWithNoGap) {
   Rig rig(1, keeping(1 << 30));
   Follower follower;

@@ -30,11 +30,11 @@ std::optional<std::uint64_t> touch(Disk& disk, Store& store) {
 
 }  // namespace
 
-void DiskWatch::on_opened() { force_wanted_ = cleaning_wanted_ = never; }
+void DiskWatch::on_opened() { force_wanted_ = mark_wanted_ = cleaning_wanted_ = never; }
 
 void DiskWatch::heartbeat(Store& store, Time now) {
   if (was_paused(now)) {
-    for (Time* wanted : {&force_wanted_, &read_wanted_, &cleaning_wanted_}) {
+    for (Time* wanted : {&force_wanted_, &mark_wanted_, &read_wanted_, &cleaning_wanted_}) {
       if (*wanted != never) *wanted = now;
     }
   }
@@ -59,8 +59,9 @@ void DiskWatch::probe(Store& store, Time now) {
       });
 }
 
-void DiskWatch::note_work(bool waiting, Time now) {
-  force_wanted_ = waiting ? std::min(force_wanted_, now) : never;
+void DiskWatch::note_work(const storage::LogPipeline& log, Time now) {
+  force_wanted_ = log.waits_for_force() ? std::min(force_wanted_, now) : never;
+  mark_wanted_ = log.waits_for_mark() ? std::min(mark_wanted_, now) : never;
 }
 
 void DiskWatch::on_forced(Time now) {
@@ -94,7 +95,7 @@ bool DiskWatch::was_paused(Time now) const {
 bool DiskWatch::frozen(Time now) const {
   if (was_paused(now)) return false;
   const Duration stall = parts_.settings.longest_stall;
-  return now - stall >= force_wanted_ ||
+  return now - stall >= std::min(force_wanted_, mark_wanted_) ||
          now - 3 * stall >= std::min(read_wanted_, cleaning_wanted_);
 }
 

@@ -14,9 +14,9 @@ class DiskWatch {
   // For a store that has just been opened, and then for one that is open.
   void on_opened();
   void heartbeat(Store& store, Time now);
-  // Whether the log has anything to force.
-  void note_work(bool waiting, Time now);
+  void note_work(const storage::LogPipeline& log, Time now);
   void on_forced(Time now);
+  void on_marked() { mark_wanted_ = never; }
 
   // The quickest of its latest forces, or zero if there has been none for a while.
   [[nodiscard]] Duration force_time(Time now) const;
@@ -47,6 +47,7 @@ class DiskWatch {
   std::deque<Force> forces_;
   // Each of these is `never` while nothing waits. The pages may be on another disk than the log.
   Time force_wanted_ = never;
+  Time mark_wanted_ = never;
   Time read_wanted_ = never;
   Time cleaning_wanted_ = never;
   Time beat_ = Time::min();  // The last heartbeat.

@@ -43,7 +43,7 @@ class Follower {
 
   Parts& parts_;
   Replica& replica_;
-  storage::ReplicatedLog& log_;
+  storage::LogPipeline& log_;
   const Name primary_;
   Time answered_ = Time::min();
   Time streamed_ = Time::min();

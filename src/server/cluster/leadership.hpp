@@ -72,7 +72,7 @@ class Leadership {
 
   Parts& parts_;
   OpenStore& open_;
-  storage::ReplicatedLog& log_;
+  storage::LogPipeline& log_;
   Time expects_answers_from_;  // Not while a member that it hears is unable to follow.
   Outflow outflow_;
   std::uint64_t told_durable_end_ = 0;

@@ -268,7 +268,7 @@ void Member::State::on_opened(Store& store) {
                   on_forced(now);
                 }),
                 .on_marked = relay([this](Time now) {
-                  watch.note_work(false, now);
+                  watch.on_marked();
                   on_forced(now);
                 }),
                 .on_room_wanted = relay([this](Time now) { leadership->heartbeat(now); }),
@@ -285,7 +285,7 @@ void Member::State::on_forced(Time now) {
   if (!trusted || election.has_won() || (leadership && leadership->changing())) advance(now);
 }
 
-void Member::State::note_work(Time now) { watch.note_work(log().has_work(), now); }
+void Member::State::note_work(Time now) { watch.note_work(log(), now); }
 
 // What would free a full disk may lie behind log that does not fit. Only a copy then reaches it.
 bool Member::State::needs_copy(Time now) const {

@@ -87,7 +87,7 @@ struct Member::State {
   using News =
       std::tuple<Founding, Revision, Term, Role, bool, bool, std::optional<Proposal::Step>>;
 
-  [[nodiscard]] storage::ReplicatedLog& log() { return keeper.open()->store.replica().log(); }
+  [[nodiscard]] storage::LogPipeline& log() { return keeper.open()->store.replica().log(); }
   void check_rules();
   void save_membership();
   void set_members(const std::vector<Address>& members, ListVersion version);

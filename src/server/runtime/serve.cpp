@@ -100,22 +100,26 @@ class Engine {
   Engine(const Folder& folder, const Lineage& lineage, Store& store, const StoreOptions& options,
          std::size_t workers, ServerHealth& server_health, AnchorKeeper& anchor, Alarm& alarm)
       : workers_(workers, alarm),
+        // Nothing is published before the host has appended it.
+        store_threads_(
+            store, [this](Forced forced) { host_.on_forced(std::move(forced)); }, server_health,
+            anchor, alarm),
         host_(core_settings(folder.keys(), lineage, options), pool_bytes(options), store,
-              {workers_, flush_wanted_, server_health, alarm}),
-        store_threads_(store, flush_wanted_, std::bind_front(&ServiceHost::on_forced, &host_),
-                       server_health, anchor, alarm) {}
+              {workers_, [this] { store_threads_.on_work(); }, server_health, alarm}) {}
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
   // Commits that are in the log are forced and acknowledged before the clients are dismissed.
-  ~Engine() { host_.drain(); }
+  ~Engine() {
+    host_.drain();
+    store_threads_.stop();
+  }
 
   [[nodiscard]] ServiceHost& host() { return host_; }
 
  private:
-  Signal flush_wanted_;
   Workers workers_;
-  ServiceHost host_;
   StoreThreads store_threads_;
+  ServiceHost host_;
 };
 
 // Where clients can reach a server that listens on `endpoint`.

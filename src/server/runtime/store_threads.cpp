@@ -8,6 +8,7 @@
 namespace strake::server {
 namespace {
 
+constexpr int log_movers = 2;
 // Each waits for the disk about half of the time, and a checkpoint or a prune keeps one for long.
 constexpr int maintainers = 4;
 // Twice as many as the store lets one commit keep.
@@ -18,10 +19,9 @@ constexpr std::uint64_t steps_per_report = 64;
 
 }  // namespace
 
-StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
+StoreThreads::StoreThreads(Store& store, std::function<void(Forced)> publish,
                            ServerHealth& server_health, AnchorKeeper& anchor, Alarm& alarm)
     : store_(store),
-      flush_wanted_(flush_wanted),
       publish_(std::move(publish)),
       server_health_(server_health),
       anchor_(anchor),
@@ -32,36 +32,31 @@ StoreThreads::StoreThreads(Store& store, Signal& flush_wanted, std::function<voi
           net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }));
     });
   };
-  start("strake-log", &StoreThreads::write);
-  start("strake-index", &StoreThreads::index);
+  log_threads_ = log_movers;
+  for (int i = 0; i < log_movers; ++i) start("strake-log", &StoreThreads::move_log);
   start("strake-room", &StoreThreads::make_room);
   for (int i = 0; i < maintainers; ++i) start("strake-clean", &StoreThreads::maintain);
   for (int i = 0; i < readers; ++i) start("strake-fetch", &StoreThreads::read_for_commits);
 }
 
-StoreThreads::~StoreThreads() {
+void StoreThreads::stop() {
   stopping_ = true;
-  flush_wanted_.close();
-  index_wanted_.close();  // The log's thread indexes its last group, and all before it.
+  step_wanted_.close();
+  threads_.clear();
 }
 
-void StoreThreads::write() {
-  // It wakes several times in each force, and must not queue for a CPU (journal/39).
-  net::move_to_cpu_set_aside();
+void StoreThreads::move_log() {
+  // It wakes several times in each force, and must not queue for a CPU (journal/39). On the same
+  // CPU, the second would queue behind the indexing of the first (journal/155).
+  if (!cpu_taken_.exchange(true)) net::move_to_cpu_set_aside();
   set_priority(Priority::urgent);
-  for (Time due = never; flush_wanted_.wait_until(due) && !alarm_.sounded();) {
-    due = driver_.write();
+  for (Time due = never; !stopping_ && !alarm_.sounded();) {
+    if (due > now() && !step_wanted_.wait_until(due)) break;
+    if (alarm_.sounded()) return;
+    due = driver_.step();
     anchor_.on_progress();
   }
-  if (!alarm_.sounded()) driver_.finish();
-}
-
-void StoreThreads::index() {
-  set_priority(Priority::urgent);
-  while (index_wanted_.wait()) {
-    driver_.index();
-    anchor_.on_progress();
-  }
+  if (--log_threads_ == 0 && !alarm_.sounded()) driver_.finish();
 }
 
 void StoreThreads::make_room() {

@@ -12,41 +12,44 @@
 
 namespace strake::server {
 
-// The threads that the store lacks: one forces the log, one indexes it, some clean and
+// The threads that the store lacks: two force, mark and index the log, some clean and
 // checkpoint, and others read the pages that commits wait for.
 class StoreThreads final : private LogDriver::Host {
  public:
-  StoreThreads(Store& store, Signal& flush_wanted, std::function<void(Forced)> publish,
-               ServerHealth& server_health, AnchorKeeper& anchor, Alarm& alarm);
+  StoreThreads(Store& store, std::function<void(Forced)> publish, ServerHealth& server_health,
+               AnchorKeeper& anchor, Alarm& alarm);
   StoreThreads(const StoreThreads&) = delete;
   StoreThreads& operator=(const StoreThreads&) = delete;
-  // Forces what has been appended, and publishes it, before it returns.
-  ~StoreThreads() override;
+  ~StoreThreads() override { stop(); }
 
-  void wake_indexer() override { index_wanted_.raise(); }
+  // As LogDriver's. It may still be called after stop().
+  void on_work() { driver_.on_work(); }
+  // Forces what has been appended, and publishes it, before it returns.
+  void stop();
 
  private:
   Time now() override { return LeaseClock::now(); }
+  void wake() override { step_wanted_.raise(); }
   void publish(Forced forced) override { publish_(std::move(forced)); }
   void note_force(Duration took) override { server_health_.on_flush(took); }
-  void await_followers(CommitNumber forced) override {
-    server_health_.archive().let_through(forced);
+  void await_followers(CommitNumber durable) override {
+    server_health_.archive().let_through(durable);
   }
 
-  void write();
-  void index();
+  void move_log();
   void make_room();
   void maintain();
   void read_for_commits();
   void log_damage();
 
   Store& store_;
-  Signal& flush_wanted_;
   const std::function<void(Forced)> publish_;
   ServerHealth& server_health_;
   AnchorKeeper& anchor_;
   Alarm& alarm_;
-  Signal index_wanted_;
+  Signal step_wanted_;
+  std::atomic<int> log_threads_ = 0;
+  std::atomic<bool> cpu_taken_ = false;  // The one that is set aside.
   LogDriver driver_{store_, *this};
   Mutex resting_;  // Idle readers take turns to look for work.
   Mutex logging_;

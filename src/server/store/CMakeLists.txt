@@ -5,7 +5,7 @@
 #   state/        Checkpoints, and what they hold
 #   recovery/     Opening a store, and telling whose it is
 #   space/        Room on the disk
-#   commit/       Forcing groups, and pacing commits
+#   commit/       The log's pipeline, and pacing commits
 #   maintenance/  Folding, compacting and scrubbing
 #   replica/      A member's copy
 #   ./            The store's interface, and its implementation

@@ -31,13 +31,32 @@ Store::State::State(Disk& the_disk, const StoreOptions& the_options, const Root&
       space(disk, options, contents, segments, log, checkpoints),
       tail(disk, segments, log, root, contents.ledger.accounts(), options.kept_log_bytes),
       maintenance(disk, options, contents, segments, log, checkpoints, space, tail, tail_memory),
+      parts{disk,
+            options,
+            segments,
+            contents,
+            checkpoints,
+            tail_memory,
+            log,
+            end_mark,
+            space,
+            tail,
+            maintenance,
+            std::bind_front(&State::throttle, this, false),
+            std::bind_front(&State::adopt_epoch, this)},
       log_begin(replayed.durable.address) {
   if (member) {
     log.limit_durable(log_begin);
     maintenance.holds().begin();
   }
   if (replayed.applied.address < log_begin) replay_rest(root.identity);
-  appended_commit = forced_commit = contents.last_commit();
+  appended_commit = contents.last_commit();
+  pipeline.emplace(parts, std::move(replayed), member.has_value());
+}
+
+void Store::State::adopt_epoch() {
+  epochs = contents.ledger.epochs();
+  appended_commit = contents.last_commit();
 }
 
 void Store::State::replay_rest(const Identity& identity) {
@@ -69,22 +88,14 @@ void Store::State::begin_epoch(std::uint64_t epoch) {
     }
     contents.publish();
   }
-  epochs = contents.ledger.epochs();
+  adopt_epoch();
   reserve_room();
 }
 
 void Store::State::become_replica() {
   contents.publish();
   reserve_room();
-  const auto on_opened = [this] {
-    epochs = contents.ledger.epochs();
-    appended_commit = contents.last_commit();
-  };
-  replica.emplace(
-      ReplicaParts{disk, options, segments, contents, checkpoints, tail_memory, log, end_mark,
-                   space, tail, maintenance, std::bind_front(&State::throttle, this, false),
-                   std::bind_front(&State::force_group, this), on_opened},
-      std::move(replayed));
+  replica.emplace(parts, *pipeline);
 }
 
 void Store::State::reserve_room() {
@@ -146,7 +157,7 @@ void Store::close() {
     state.checkpoints.record_log_end(state.log.durable(), state.tail.followed());
     repair_root(*open_existing(state.disk, root_name),
                 state.checkpoints.root());  // It may have rotted.
-    if (state.replica) return state.replica->log().mark_durable();
+    if (state.replica) return state.pipeline->mark_durable();
     state.end_mark.advance(state.log.forced());
     if (state.checkpoints.root().parts_marked) advance_marks(state.disk, state.log.forced());
   });
@@ -157,8 +168,7 @@ bool Store::log_was_removed() const { return state_->maintenance.log_was_removed
 void Store::outlive_log() {
   State& state = *state_;
   if (!log_was_removed()) return;
-  for (Group& group : state.take_unindexed()) state.contents.apply(group, true);
-  state.maintenance.store_all({state.forced_commit, state.confirmed_end});
+  state.maintenance.store_all(state.pipeline->index_all_forced());
 }
 
 Admission Store::import_pages(std::span<const std::pair<PageId, Page>> pages) {

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -27,6 +28,7 @@ class Handover;
 class Disk;
 class Replica;
 namespace storage {
+class LogPipeline;
 class LogTail;
 class Snapshots;
 }  // namespace storage
@@ -138,8 +140,8 @@ using OnProgress = std::function<void(std::uint64_t done, std::uint64_t total)>;
 // changes never reach the pages.
 //
 // The store has no thread and holds no mutex across a disk operation. Its owner may use a thread
-// each for appending, force() and index(), and any number for maintain() and for reading.
-// LogDriver makes the calls that move the log.
+// each for appending, force_group(), mark() and index(), and any number for maintain() and for
+// reading. LogDriver makes the calls that move the log.
 class Store {
  public:
   // Makes an empty database. Refuses a disk that holds one.
@@ -211,14 +213,19 @@ class Store {
   [[nodiscard]] Admission import_pages(std::span<const std::pair<PageId, Page>> pages);
   [[nodiscard]] Admission checkpoint();
 
-  // Forces one group of appended records and then the log's new end, and says whether there were
-  // any. The group is durable, and so can be indexed, once `await_followers` has returned too. That
-  // is given the newest forced commit. After it throws, stop the server.
-  bool force(const std::function<void(CommitNumber)>& await_followers = [](CommitNumber) {});
-  [[nodiscard]] bool has_unforced() const;
-  // Makes readable the groups made durable since the last call, if any. Never waits for the disk.
-  [[nodiscard]] std::optional<Forced> index();
+  // Forces one group of appended records, and says whether there were any. After this or any of the
+  // next four throws, stop the server.
+  bool force_group();
+  // Records the log's end outside it, if a forced group needs that to be durable.
+  void mark();
+  // Both.
+  bool force();
+  // Makes readable the durable groups, up to a log address. Never waits for the disk.
+  [[nodiscard]] std::optional<Forced> index(
+      std::uint64_t through = std::numeric_limits<std::uint64_t>::max());
   [[nodiscard]] std::optional<Forced> flush() { return force() ? index() : std::nullopt; }
+  // Says which of those have work.
+  [[nodiscard]] const storage::LogPipeline& pipeline() const;
   // Follows the last group with an empty one, so that damage to it cannot pass for a torn write.
   // For the forcing thread, when it has been idle for a while and before it stops.
   void cap_log();

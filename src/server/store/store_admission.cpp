@@ -61,10 +61,7 @@ bool Store::State::may_erase_beyond(std::uint64_t held, Effect effect) {
 Admission Store::admit(std::span<const Redo> parts, Purpose purpose,
                        std::span<const Redo* const> overtaken) {
   State& state = *state_;
-  if (parts.empty()) {
-    const Admission own = state.space.check_small_record();
-    return state.replica ? state.replica->log().admit_small(own) : own;
-  }
+  if (parts.empty()) return state.pipeline->admit_small(state.space.check_small_record());
   Space::Demand demand = demand_of(parts, state.contents.index);
   demand.provisional = purpose.provisional;
   demand.empties |= purpose.drops_file;
@@ -91,7 +88,7 @@ Admission Store::admit(std::span<const Redo> parts, Purpose purpose,
     admission =
         state.throttle(is_large(leading), leading + parts.back().size_for_log(), demand.effect());
   }
-  if (state.replica) admission = state.replica->log().admit(demand, growth, admission);
+  admission = state.pipeline->admit(demand, growth, admission);
   if (admission != Admission::granted) return admission;
 
   state.space.admit(demand);
@@ -139,7 +136,7 @@ Admission Store::admit_accounts(const AccountRecord& record) {
   const bool fits =
       state.log.promised() + demand.log + LogWriter::room_for(0) <= state.segments.writable_end();
   Admission admission = urgent && fits ? Admission::granted : state.space.check(demand);
-  if (state.replica && !urgent) admission = state.replica->log().admit(demand, 0, admission);
+  if (!urgent) admission = state.pipeline->admit(demand, 0, admission);
   if (admission != Admission::granted) return admission;
   state.space.admit(demand);
   state.log.reserve(demand.log);

@@ -1,5 +1,3 @@
-#include <thread>
-
 #include "base/check.hpp"
 #include "store/store_state.hpp"
 
@@ -12,59 +10,14 @@ bool Store::State::try_write_alone(std::vector<LogRecord> records) {
     if (!segments.reuse_spares(segments.end() + 1) && !segments.extend(false)) return false;
   }
   log.reserve(records.size() * LogWriter::room_for(0));
-  Group group = write_group(std::move(records));
-  contents.apply(group, true);
+  pipeline->force_unappended(std::move(records));
+  pipeline->mark();
+  check(!pipeline->index(), "every append has been indexed first");
   return true;
-}
-
-void Store::State::force_group(const Group& group) {
-  tail.on_sealed(group);
-  try {
-    log.force(group);
-  } catch (...) {
-    tail.on_force_ended(/*failed=*/true);
-    throw;
-  }
-  tail.on_force_ended(/*failed=*/false);
-}
-
-Group Store::State::write_group(std::vector<LogRecord> records) {
-  Group group = log.seal_group(std::move(records), disk.now());
-  force_group(group);
-  while (!group.records.empty() && !end_mark.advance(group.end.address) &&
-         !unless_failed([&] { return maintenance.try_record_log_end(); })) {
-    std::this_thread::yield();
-  }
-  confirmed_end = group.end;
-  return group;
 }
 
 void Store::State::write_alone(std::vector<LogRecord> records) {
   if (!try_write_alone(std::move(records))) report_no_room(disk, Segments::folder);
-}
-
-void Store::State::force(std::vector<LogRecord> records,
-                         const std::function<void(CommitNumber)>& await_followers) {
-  Group group = write_group(std::move(records));
-  forced_commit = last_commit_in(group, forced_commit);
-  await_followers(forced_commit);
-  const MutexLock lock(mutex);
-  unindexed.push_back(std::move(group));
-}
-
-void Store::State::cap() {
-  Group group = write_group({});
-  const MutexLock in_turn(indexing);
-  if (const MutexLock lock(mutex); !unindexed.empty()) {
-    unindexed.push_back(std::move(group));  // Those have yet to get their call.
-    return;
-  }
-  contents.apply(group, false);
-}
-
-std::vector<Group> Store::State::take_unindexed() {
-  const MutexLock lock(mutex);
-  return std::exchange(unindexed, {});
 }
 
 LogPosition Store::append_part(const TransactionId& id, const Redo& part) {
@@ -97,52 +50,45 @@ Admission Store::write_accounts(AccountRecord record) {
   return admission;
 }
 
-bool Store::force(const std::function<void(CommitNumber)>& await_followers) {
+bool Store::force_group() {
+  State& state = *state_;
+  const bool any = state.unless_failed([&] { return state.pipeline->force(); });
+  if (any) ++state.flushes;
+  return any;
+}
+
+void Store::mark() {
+  state_->unless_failed([&] { state_->pipeline->mark(); });
+}
+
+bool Store::force() {
+  const bool any = force_group();
+  mark();
+  return any;
+}
+
+std::optional<Forced> Store::index(std::uint64_t through) {
   State& state = *state_;
   return state.unless_failed([&] {
-    if (state.replica) {
-      const bool any = state.replica->log().force(await_followers);
-      if (any) ++state.flushes;
-      return any;
-    }
-    auto records = state.log.take();
-    if (records.empty()) return false;
-    state.forced += records.size();
-    state.force(std::move(records), await_followers);
-    ++state.flushes;
-    return true;
-  });
-}
-
-bool Store::has_unforced() const {
-  return state_->log.queued_bytes() > 0 || (state_->replica && state_->replica->log().has_work());
-}
-
-std::optional<Forced> Store::index() {
-  State& state = *state_;
-  return state.unless_failed([&]() -> std::optional<Forced> {
     const MutexLock in_turn(state.indexing);
-    if (state.replica) return state.replica->log().index();
-    const LogPosition before = state.indexed;
-    std::vector<Redo> leading_parts;
-    for (Group& group : state.take_unindexed()) {
-      state.indexed += group.records.size();
-      state.contents.apply(group, true);
-      take_leading_parts(group, leading_parts);
-    }
-    if (state.indexed == before) return std::nullopt;
-    return Forced{state.indexed, state.contents.newest(), std::move(leading_parts)};
+    return state.pipeline->index(through);
   });
 }
 
 void Store::cap_log() {
   State& state = *state_;
   if (state.replica) return;  // Nothing past its last group proves anything.
-  if (state.capped == state.forced || state.space.check_small_record() != Admission::granted)
+  if (state.capped_at == state.flushes || state.space.check_small_record() != Admission::granted) {
     return;
-  state.unless_failed([&] { state.cap(); });
-  state.capped = state.forced;
+  }
+  const LogProgress before = state.pipeline->progress();
+  state.unless_failed([&] { state.pipeline->force_unappended({}); });
+  state.capped_at = state.flushes;
+  // No checkpoint can pass it until it is applied. Any earlier groups will take it along.
+  if (before.visible == before.forced) std::ignore = index();
 }
+
+const LogPipeline& Store::pipeline() const { return *state_->pipeline; }
 
 Handover& Store::handover() { return state_->handover; }
 

@@ -30,20 +30,11 @@ struct Store::State {
   void replay_rest(const storage::Identity& identity);
   // Logs and indexes records that have no redo, while no other thread writes. Fails for no room.
   [[nodiscard]] bool try_write_alone(std::vector<storage::LogRecord> records);
-  // The archive forces it meanwhile.
-  void force_group(const storage::Group& group);
-  // The log's new end is recorded outside it, once the group is whole and before anyone hears of
-  // it. If the mark cannot take it the root does, which needs no room.
-  [[nodiscard]] storage::Group write_group(std::vector<storage::LogRecord> records);
   void write_alone(std::vector<storage::LogRecord> records);
   void begin_epoch(std::uint64_t epoch);
   void become_replica();
+  void adopt_epoch();
   void reserve_room();
-  void force(std::vector<storage::LogRecord> records,
-             const std::function<void(CommitNumber)>& await_followers);
-  // No call of index() follows a cap, and no checkpoint can pass it until it is applied.
-  void cap();
-  [[nodiscard]] std::vector<storage::Group> take_unindexed();
   // Holds commits back while the log's disk or the cleaner is behind. A large transaction takes
   // a while to log and to fold, so it counts against another, but hardly against a small one.
   [[nodiscard]] Admission throttle(bool large, std::uint64_t bytes, storage::Effect effect)
@@ -84,20 +75,17 @@ struct Store::State {
   storage::Space space;
   storage::LogTail tail;
   storage::Maintenance maintenance;
+  const storage::StoreParts parts;
+  std::optional<storage::LogPipeline> pipeline;  // From the end of recovery.
 
   const std::uint64_t log_begin;
   std::vector<Epoch> epochs;
   CommitNumber appended_commit = 0;
-  CommitNumber forced_commit = 0;
-  LogPoint confirmed_end = replayed.end;  // Of the last group that write_group() finished.
   std::optional<std::uint64_t> erasing_from STRAKE_GUARDED_BY(space.admitting);
   storage::WriteThrottle write_throttle STRAKE_GUARDED_BY(space.admitting){options.braking_time};
-  LogPosition forced = 0;
-  LogPosition capped = 0;
-  LogPosition indexed = 0;
-  Mutex indexing;  // Held while groups are applied.
-  Mutex mutex;     // Guards `unindexed`, and the setting of `failure`.
-  std::vector<storage::Group> unindexed STRAKE_GUARDED_BY(mutex);
+  std::uint64_t capped_at = 0;  // The number of flushes.
+  Mutex indexing;               // Held while groups are applied.
+  Mutex mutex;                  // Guards the setting of `failure`.
   std::atomic<std::uint64_t> flushes = 0;
   std::atomic<bool> failed = false;
   std::string failure;

@@ -85,7 +85,7 @@ void NewDatabase::commit(std::span<const Redo> parts) {
 
 bool NewDatabase::write_log() {
   const MutexLock lock(flushing_);
-  return driver_.write() <= now();
+  return driver_.step() <= now();
 }
 
 Forced NewDatabase::flush() {

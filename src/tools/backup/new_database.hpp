@@ -43,7 +43,7 @@ class NewDatabase final : private LogDriver::Host {
 
  private:
   Time now() override { return LeaseClock::now(); }
-  void wake_indexer() override { driver_.index(); }
+  void wake() override {}  // Its one thread looks for work by itself.
   void publish(Forced forced) override {
     flushing_.assume_held();  // The driver runs only in write_log() and flush().
     forced_ = std::move(forced);
@@ -59,7 +59,7 @@ class NewDatabase final : private LogDriver::Host {
   Store store_;
   CommitNumber last_commit_ = 0;
 
-  Mutex flushing_;  // Makes its holder the driver's writer, and guards the next.
+  Mutex flushing_;  // Makes its holder the driver's one thread, and guards the next.
   Forced forced_ STRAKE_GUARDED_BY(flushing_);
   LogDriver driver_{store_, *this};
   Alarm alarm_{[] {}};

@@ -57,7 +57,7 @@ class MemberProcess final : public cluster::Host,
   void post(Event event) override;
   void save(const cluster::Membership& membership) override;
   void wake_writer() override { store_->flush(); }
-  void wake_indexer() override { store_->wake_indexer(); }
+  void wake_indexer() override { store_->flush(); }
   void send(const cluster::Name& to, const cluster::Message& message) override;
   void defer(std::function<void()> job, std::function<void(Time)> done) override;
   void open_store(AsMember how) override;

@@ -49,11 +49,6 @@ void MemberStore::start_serving() {
   owner_.options().follower ? thread(begin) : begin();
 }
 
-void MemberStore::publish(Forced forced) {
-  await_followers(forced.state.commit());
-  ServerProcess::publish(std::move(forced));
-}
-
 void MemberStore::accept_client(Connection& connection) {
   accept(connection);
   Client& client = clients_.emplace_back(&connection, connection.receivers[to_server]);

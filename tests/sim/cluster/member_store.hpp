@@ -15,7 +15,6 @@ class MemberStore final : public ServerProcess {
               OnExit on_exit);
 
   using ServerProcess::flush;
-  using ServerProcess::wake_indexer;
   void start_serving();
   // Hands the service whatever clients have sent, if the member may serve.
   void admit();
@@ -38,7 +37,6 @@ class MemberStore final : public ServerProcess {
   };
 
   void recover(Disk& disk) override;
-  void publish(Forced forced) override;
   void halt(const std::string& reason) override;
   void on_replaced(const std::string& reason) override;
   void admit(Client& client);

@@ -20,11 +20,10 @@ MemberStore::MemberStore(const MemberResources& resources, AsMember how,
   follow_archive();
   if (resources.options.archive_required) store_.tail().require_follower();
   const auto publish = [this](Forced forced) {
-    server_health_->archive().let_through(forced.state.commit());
     if (ServiceHost* const served = served_by_) served->on_forced(std::move(forced));
   };
-  threads_ = std::make_unique<StoreThreads>(store_, flush_wanted_, publish, *server_health_,
-                                            resources.anchor, resources.alarm);
+  threads_ = std::make_unique<StoreThreads>(store_, publish, *server_health_, resources.anchor,
+                                            resources.alarm);
 }
 
 void MemberStore::follow_archive() {
@@ -69,8 +68,8 @@ void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_ar
   settings.old_leases_ended = true;
   service_ = std::make_unique<ServiceHost>(
       std::move(settings), pool_bytes(resources_.options.store), store_,
-      ServiceHost::Dependencies{resources_.workers, flush_wanted_, *server_health_,
-                                resources_.alarm, &primary_lease});
+      ServiceHost::Dependencies{resources_.workers, [this] { threads_->on_work(); },
+                                *server_health_, resources_.alarm, &primary_lease});
   served_by_ = service_.get();
   account_service_ = std::make_unique<AccountService>(
       resources_.folder, store_, store_.accounts().value(), *service_, *server_health_,
@@ -83,7 +82,7 @@ void MemberStore::stop() {
   if (service_) service_->drain();
   account_service_.reset();
   leave_archive();
-  threads_.reset();
+  threads_->stop();
   served_by_ = nullptr;
   service_.reset();
 }

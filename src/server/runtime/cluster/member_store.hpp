@@ -34,8 +34,8 @@ class MemberStore {
   [[nodiscard]] const std::shared_ptr<ServerHealth>& server_health() const {
     return server_health_;
   }
-  void wake_writer() { flush_wanted_.raise(); }
-  void wake_indexer() { threads_->wake_indexer(); }
+  void wake_writer() { threads_->on_work(); }
+  void wake_indexer() { threads_->on_work(); }
 
   // Learns which archive the log names. A standby keeps log for that.
   void follow_archive();
@@ -60,7 +60,6 @@ class MemberStore {
   Mutex choosing_;
   bool has_chosen_ STRAKE_GUARDED_BY(choosing_) = false;  // The archive to serve with.
   std::optional<Archiving> archiving_;
-  Signal flush_wanted_;
   std::unique_ptr<ServiceHost> service_;
   std::atomic<ServiceHost*> served_by_ = nullptr;
   std::unique_ptr<StoreThreads> threads_;

@@ -21,7 +21,7 @@ ServiceHost::ServiceHost(core::Settings settings, std::size_t pool_bytes, Store&
                          Dependencies dependencies)
     : store_(store),
       workers_(dependencies.workers),
-      flush_wanted_(dependencies.flush_wanted),
+      on_append_(dependencies.on_append),
       server_health_(dependencies.server_health),
       alarm_(dependencies.alarm),
       primary_lease_(dependencies.primary_lease),

@@ -35,7 +35,7 @@ class ServiceHost final : private serving::Host {
  public:
   struct Dependencies {
     Workers& workers;
-    Signal& flush_wanted;
+    std::function<void()> on_append;
     ServerHealth& server_health;
     Alarm& alarm;
     PrimaryLease* primary_lease = nullptr;  // For a member of a cluster.
@@ -80,7 +80,7 @@ class ServiceHost final : private serving::Host {
   using Woken = SmallVector<std::shared_ptr<Connection>, 8>;
   using Connections = HashMap<std::uint64_t, std::shared_ptr<Connection>>;
 
-  void flush() override { flush_wanted_.raise(); }
+  void flush() override { on_append_(); }
   void halt(const std::string& reason) override;
   void on_replaced(const std::string& reason) override;
   void note_ousted(const core::Peer& peer, const std::string& reason) override;
@@ -109,7 +109,7 @@ class ServiceHost final : private serving::Host {
 
   Store& store_;
   Workers& workers_;
-  Signal& flush_wanted_;
+  const std::function<void()> on_append_;
   ServerHealth& server_health_;
   Alarm& alarm_;
   PrimaryLease* const primary_lease_;

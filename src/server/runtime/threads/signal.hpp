@@ -7,11 +7,18 @@
 
 namespace strake::server {
 
-// Tells one thread that it has work. Raising it while that thread is busy makes no system call.
+// Tells any one of its threads that there is work. Raising it while they are all busy makes no
+// system call.
 class Signal {
  public:
-  void raise() { set(&Signal::raised_); }
-  void close() { set(&Signal::closed_); }
+  void raise() {
+    set(&Signal::raised_);
+    changed_.notify_one();
+  }
+  void close() {
+    set(&Signal::closed_);
+    changed_.notify_all();
+  }
 
   // Waits until it is raised, and lowers it. False once it is closed and not raised.
   [[nodiscard]] bool wait() {
@@ -31,11 +38,8 @@ class Signal {
 
  private:
   void set(bool Signal::* flag) {
-    {
-      const MutexLock lock(mutex_);
-      this->*flag = true;
-    }
-    changed_.notify_one();
+    const MutexLock lock(mutex_);
+    this->*flag = true;
   }
 
   Mutex mutex_;

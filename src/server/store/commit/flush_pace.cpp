@@ -17,11 +17,9 @@ constexpr Duration slow_force = 2ms;
 
 }  // namespace
 
-void FlushPace::note(Time began, Time ended) {
-  const Duration took = ended - began;
-  last_began_ = began;
-  usual_ += took < usual_ ? (took - usual_) / 4 : std::min(took - usual_, usual_) / 64;
-  if (took > std::max(8 * usual_, shortest_stall)) stalled_ += took;
+void FlushPace::note(Duration took, Time ended) {
+  usual_.note(took);
+  if (took > std::max(8 * usual_.get(), shortest_stall)) stalled_ += took;
   ++forces_;
   if (ended - window_began_ < pace_window) return;
 
@@ -50,7 +48,7 @@ void FlushPace::narrow() {
 }
 
 DiskState FlushPace::disk_state() const {
-  if (std::max(gap_, usual_) <= slow_force) return DiskState::quick;
+  if (std::max(gap_, usual_.get()) <= slow_force) return DiskState::quick;
   const bool stalling = gap_ > slow_force && calm_windows_ < windows_to_recover;
   return stalling ? DiskState::saturated : DiskState::slow;
 }

@@ -1,8 +1,22 @@
 #pragma once
+#include <algorithm>
+
 #include "base/time.hpp"
 #include "store/disk_state.hpp"
 
 namespace strake {
+
+// How long something takes when it does not stall. It follows the quicker times.
+class UsualTime {
+ public:
+  void note(Duration took) {
+    usual_ += took < usual_ ? (took - usual_) / 4 : std::min(took - usual_, usual_) / 64;
+  }
+  [[nodiscard]] Duration get() const { return usual_; }
+
+ private:
+  Duration usual_ = std::chrono::milliseconds(1);
+};
 
 // Spaces out the log's forces on a disk with a limit on operations a second, such as a cloud
 // volume. Forcing at full speed would use up the allowance in a burst, and every commit would then
@@ -14,7 +28,9 @@ namespace strake {
 // 3. It shrinks once the stalls stop: soon at first, and later each time that they come back.
 class FlushPace {
  public:
-  void note(Time began, Time ended);
+  void on_force(Time began) { last_began_ = began; }
+  // A group has had the disk for this long, with its mark.
+  void note(Duration took, Time ended);
   [[nodiscard]] Time next_force() const { return last_began_ + gap_; }
   [[nodiscard]] DiskState disk_state() const;
 
@@ -22,7 +38,7 @@ class FlushPace {
   void widen();
   void narrow();
 
-  Duration usual_ = std::chrono::milliseconds(1);  // Follows the quicker forces.
+  UsualTime usual_;
   Duration gap_{};
   Time last_began_;
 

@@ -1,6 +1,4 @@
 #pragma once
-#include <mutex>
-
 #include "base/latch.hpp"
 #include "store/commit/flush_pace.hpp"
 #include "store/store.hpp"
@@ -10,26 +8,24 @@ namespace strake {
 // Moves a store's log from appended to forced, durable and visible. It has no thread or clock, and
 // reaches the disk only through the store, so a server, a restore and the simulator all run it.
 //
-// Its host lends it two threads, which may be one and the same. Both may wait for the disk.
-//
-//   the writer   calls write() after any append, and at the time that the last call returned,
-//                whichever comes first
-//   the indexer  calls index() when woken
-//
-// After either throws, stop the server.
+// A group passes three stages: it is forced, marked and indexed. Each stage has one thread at a
+// time, so only one force of the log is ever in flight. The host lends two threads, or one, which
+// may wait for the disk. A thread takes the last stage that has work, so it usually carries one
+// group all the way, while the other forces the next. After any call throws, stop the server.
 class LogDriver {
  public:
   class Host {
    public:
     virtual ~Host() = default;
     [[nodiscard]] virtual Time now() = 0;
-    virtual void wake_indexer() = 0;
-    // A later state is visible. These come in order, from either thread.
+    // Has one thread call step(), as soon as any is free. From any thread.
+    virtual void wake() = 0;
+    // The commits up to this one become visible only once this has returned.
+    virtual void await_followers(CommitNumber /*durable*/) {}
+    // A later state is visible. These come in order, one at a time.
     virtual void publish(Forced forced) = 0;
-    // Both are from the writer, after each force. The commits up to the one that is given become
-    // durable when the second returns, and the next group waits for that.
+    // The disk has taken this long over a group and its mark.
     virtual void note_force(Duration /*took*/) {}
-    virtual void await_followers(CommitNumber /*forced*/) {}
   };
 
   // The log is capped once it has stood still for this long.
@@ -37,23 +33,52 @@ class LogDriver {
 
   LogDriver(Store& store, Host& host) : store_(store), host_(host) {}
 
-  // Forces once, if there is anything to force and the disk's pace allows.
-  [[nodiscard]] Time write();
-  void index();
-  // Forces and publishes all that has been appended, whatever the pace. For the writer.
+  // After an append, or any other change that may give the log work. It wakes a thread only if
+  // that could begin sooner than one otherwise would. From any thread.
+  void on_work();
+  // Runs one stage, if any is due. The thread calls again by the time that this gives.
+  [[nodiscard]] Time step();
+  // Forces and publishes all that has been appended, whatever the pace. While no step runs.
   void flush();
-  // Likewise, and caps the log. For the writer, before it stops.
+  // Likewise, and caps the log. Before the server stops.
   void finish();
 
  private:
-  void force();
+  enum class Stage : std::uint8_t { force, mark, index, cap };
+  struct Next {
+    Stage stage = Stage::force;
+    Time due = never;
+  };
+
+  [[nodiscard]] Next next_stage(Time now) const STRAKE_REQUIRES(latch_);
+  [[nodiscard]] Time next_force(Time now) const STRAKE_REQUIRES(latch_);
+  // Says whether a thread must be woken.
+  [[nodiscard]] bool summon(Time now) STRAKE_REQUIRES(latch_);
+  void begin(Stage stage, Time now) STRAKE_REQUIRES(latch_);
+  void run(Stage stage, Time began);
+  void force(Time began);
+  void mark(Time began);
+  void index();
+  void cap();
+  void note_disk(Duration took, Time now) STRAKE_REQUIRES(latch_);
 
   Store& store_;
   Host& host_;
-  FlushPace pace_;  // The writer's, as is the next.
-  Time cap_at_ = never;
-  Latch indexing_;  // Keeps the visible states in order on their way to the host.
-  std::atomic<bool> is_indexing_ = false;
+
+  mutable Latch latch_;
+  bool forcing_ STRAKE_GUARDED_BY(latch_) = false;
+  bool indexing_ STRAKE_GUARDED_BY(latch_) = false;
+  std::optional<Time> marking_since_ STRAKE_GUARDED_BY(latch_);
+  // The force of a group whose mark has yet to begin, and that of the group which is being marked.
+  std::optional<Duration> unmarked_ STRAKE_GUARDED_BY(latch_);
+  std::optional<Duration> being_marked_ STRAKE_GUARDED_BY(latch_);
+  Time step_due_ STRAKE_GUARDED_BY(latch_) = never;  // Some thread will call step() by then.
+  Time cap_at_ STRAKE_GUARDED_BY(latch_) = never;
+  std::uint64_t cleared_ STRAKE_GUARDED_BY(latch_) = 0;  // The followers have the log up to here.
+  FlushPace pace_ STRAKE_GUARDED_BY(latch_);
+  Duration last_group_ STRAKE_GUARDED_BY(latch_){};
+  UsualTime usual_force_ STRAKE_GUARDED_BY(latch_);
+  UsualTime usual_mark_ STRAKE_GUARDED_BY(latch_);
 };
 
 }  // namespace strake

@@ -43,6 +43,7 @@ LogTail::LogTail(const Disk& disk, const Segments& segments, const LogWriter& lo
 void LogTail::feed(Listener* listener) {
   const MutexLock lock(mutex_);
   listener_ = listener;
+  is_fed_ = listener != nullptr;
   fed_.clear();
 }
 

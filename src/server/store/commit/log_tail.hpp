@@ -46,6 +46,7 @@ class LogTail {
   // From now on an excerpt may end with the group that is being forced, so that the follower can
   // force it too. Null ends that.
   void feed(Listener* listener);
+  [[nodiscard]] bool is_fed() const { return is_fed_; }
   // For the log's writer, before and after it forces a group. The second is also for when more
   // becomes durable.
   void on_sealed(const Group& group);
@@ -111,6 +112,7 @@ class LogTail {
   std::optional<Pressure> pressure_ STRAKE_GUARDED_BY(mutex_);
   Listener* listener_ STRAKE_GUARDED_BY(mutex_) = nullptr;
   std::deque<Group> fed_ STRAKE_GUARDED_BY(mutex_);  // The newest. Only their bytes have the redo.
+  std::atomic<bool> is_fed_ = false;
   std::atomic<bool> keeps_log_ = true;
   std::atomic<bool> requires_follower_ = false;
   std::atomic<bool> force_failed_ = false;

@@ -25,7 +25,9 @@ class Holds {
   void give_way() { in_the_way_ = true; }
   // No file from this address on has been reused.
   [[nodiscard]] std::uint64_t log_begin() const { return first_ * segments_.size(); }
-  [[nodiscard]] std::uint64_t log_bytes() const { return excess(segments_.begin(), log_begin()); }
+  [[nodiscard]] std::uint64_t log_bytes() const {
+    return begun_ ? excess(segments_.begin(), log_begin()) : 0;
+  }
 
   // For as long as the result lives, which may be longer than the store.
   [[nodiscard]] std::shared_ptr<void> pause_checkpoints() const { return pauses_; }

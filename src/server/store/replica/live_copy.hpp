@@ -18,7 +18,7 @@ namespace strake::storage {
 //    on. If it is reused all the same, the last round is done again, and its pause covers the log.
 class LiveCopy final : public CopySource {
  public:
-  LiveCopy(const ReplicaParts& parts, std::uint64_t piece_bytes)
+  LiveCopy(const StoreParts& parts, std::uint64_t piece_bytes)
       : parts_(parts), piece_bytes_(round_up(piece_bytes)) {}
 
   [[nodiscard]] bool check_some() override { return check_.step(); }
@@ -45,7 +45,7 @@ class LiveCopy final : public CopySource {
   [[nodiscard]] bool spoilt() const;
   [[nodiscard]] std::optional<StorePiece> read_piece();
 
-  const ReplicaParts& parts_;
+  const StoreParts& parts_;
   const std::uint64_t piece_bytes_;
   SourceCheck check_{parts_, 16 * piece_bytes_};
 

@@ -21,7 +21,7 @@ void add_damaged(const PageIndex& index, std::vector<PageVersion>& versions, std
 
 }  // namespace
 
-PageRescue::PageRescue(const ReplicaParts& parts) : parts_(parts) {
+PageRescue::PageRescue(const StoreParts& parts) : parts_(parts) {
   parts.contents.builder.rescue_with([this](const PageVersion& version) {
     if (!awaited_.has_listener()) return PageCopy{version};
     return awaited_.await(version).value_or(PageCopy{version, PageCopy::Result::not_yet});

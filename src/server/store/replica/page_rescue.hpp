@@ -1,7 +1,7 @@
 #pragma once
 #include "store/pages/page_version.hpp"
 #include "store/replica/awaited.hpp"
-#include "store/replica/parts.hpp"
+#include "store/store_parts.hpp"
 
 namespace strake::storage {
 
@@ -9,7 +9,7 @@ namespace strake::storage {
 // that, and sees the damage only if no copy can be had. Thread-safe.
 class PageRescue {
  public:
-  explicit PageRescue(const ReplicaParts& parts);
+  explicit PageRescue(const StoreParts& parts);
 
   // As in Awaited.
   void listen(std::function<void()> on_wanted) { awaited_.listen(std::move(on_wanted)); }
@@ -33,7 +33,7 @@ class PageRescue {
  private:
   void mend_aside(const PageVersion& version, Location whole);
 
-  const ReplicaParts& parts_;
+  const StoreParts& parts_;
   Awaited<PageVersion, PageCopy> awaited_{parts_.disk};
   // The member's.
   PageId last_listed_ = 0;

@@ -50,8 +50,8 @@ std::optional<LogPoint> mend_groups(const Segments& segments, const Identity& id
 
 }  // namespace
 
-Replica::Replica(ReplicaParts parts, Replayed replayed)
-    : parts_(std::move(parts)), log_(parts_, std::move(replayed)), pages_(parts_) {
+Replica::Replica(const StoreParts& parts, LogPipeline& log)
+    : parts_(parts), log_(log), pages_(parts_) {
   parts_.contents.ledger.receipts().rescue_with(
       [this](const ReceiptBlock& block) { return receipts_.await(block); });
 }

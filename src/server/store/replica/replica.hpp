@@ -1,6 +1,6 @@
 #pragma once
+#include "store/commit/log_pipeline.hpp"
 #include "store/replica/page_rescue.hpp"
-#include "store/replica/replicated_log.hpp"
 #include "store/replica/store_copy.hpp"
 
 namespace strake {
@@ -21,9 +21,9 @@ struct OldLog {
 // but each folds its own pages and writes its own checkpoints.
 class Replica {
  public:
-  Replica(storage::ReplicaParts parts, storage::Replayed replayed);
+  Replica(const storage::StoreParts& parts, storage::LogPipeline& log);
 
-  [[nodiscard]] storage::ReplicatedLog& log() { return log_; }
+  [[nodiscard]] storage::LogPipeline& log() { return log_; }
   [[nodiscard]] storage::PageRescue& pages() { return pages_; }
   [[nodiscard]] auto& awaited_receipts() { return receipts_; }
   // For pages and receipts both. See Awaited::listen().
@@ -46,8 +46,8 @@ class Replica {
       const storage::ReceiptBlock& block) const;
 
  private:
-  const storage::ReplicaParts parts_;
-  storage::ReplicatedLog log_;
+  const storage::StoreParts& parts_;
+  storage::LogPipeline& log_;
   storage::PageRescue pages_;
   storage::Awaited<storage::ReceiptBlock, std::vector<storage::Receipt>> receipts_{parts_.disk};
 };

@@ -1,5 +1,5 @@
 #pragma once
-#include "store/replica/parts.hpp"
+#include "store/store_parts.hpp"
 
 namespace strake::storage {
 
@@ -13,7 +13,7 @@ namespace strake::storage {
 // 3. Whoever asked for the check judges what is left.
 class SourceCheck {
  public:
-  SourceCheck(const ReplicaParts& parts, std::uint64_t step_bytes)
+  SourceCheck(const StoreParts& parts, std::uint64_t step_bytes)
       : parts_(parts), step_bytes_(step_bytes) {}
 
   // As CopySource::check_some(), and the two after it.
@@ -30,7 +30,7 @@ class SourceCheck {
   [[nodiscard]] bool await_mending();
   [[nodiscard]] bool check_some_log();
 
-  const ReplicaParts& parts_;
+  const StoreParts& parts_;
   const std::uint64_t step_bytes_;
   bool begun_ = false;
   std::vector<ExtentIndex> extents_;  // Still to be read, from the back.

@@ -4,8 +4,8 @@
 
 namespace strake::storage {
 
-// The parts of a store that its replica works with.
-struct ReplicaParts {
+// The parts of a store that its log pipeline and its replica work with.
+struct StoreParts {
   Disk& disk;
   const StoreOptions& options;
   Segments& segments;
@@ -19,9 +19,7 @@ struct ReplicaParts {
   Maintenance& maintenance;
   // Whether the cleaner lets a small commit in. It needs `space.admitting`.
   std::function<Admission(std::uint64_t redo_bytes, Effect)> throttle;
-  // Forces a group of this store's own, and gives it to the archive.
-  std::function<void(const Group&)> force_group;
-  // The store's own epoch has become visible.
+  // A member's own epoch has become visible.
   std::function<void()> on_opened;
 
   const Identity identity = checkpoints.root().identity;

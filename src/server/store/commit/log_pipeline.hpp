@@ -2,17 +2,17 @@
 #include "base/mutex.hpp"
 #include "store/recovery/recovery.hpp"
 #include "store/replica/log_outline.hpp"
-#include "store/replica/parts.hpp"
+#include "store/store_parts.hpp"
 
 namespace strake {
 
-// How far a member's log has come.
+// How far a log has come.
 struct LogProgress {
   LogPoint appended;  // Sealed here, or accepted from a primary.
   LogPoint forced;    // On this disk.
   // Forced, and recorded outside the log, so that its loss could not pass for a torn write.
   std::uint64_t marked = 0;
-  LogPoint durable;  // Forced on enough other disks too, so never cut.
+  LogPoint durable;  // Marked, or forced on enough other disks too, as the rules require.
   LogPoint visible;  // Readable.
 
   // Of all that is appended:
@@ -20,6 +20,11 @@ struct LogProgress {
   CommitNumber commit = 0;
 
   [[nodiscard]] LogRank rank() const { return {term, appended.address}; }
+};
+
+struct DurableEnd {
+  std::uint64_t address = 0;
+  CommitNumber commit = 0;  // The last that will be published.
 };
 
 // What a standby's store made of one group. It skips those that it has, so any may be sent again.
@@ -46,27 +51,43 @@ struct StandbyRoom {
 
 namespace strake::storage {
 
-// The end of a cluster member's log: the groups that are appended but not yet readable. A group is
-// *forced* once it is on this disk, and *durable* once enough members have it. The log begins by
-// following a primary, and can be promoted once. To follow again, the store is reopened.
+// Null unless it is a part or a commit.
+[[nodiscard]] const Redo* redo_in(const LogRecord& record);
+// The most that it adds to the pages.
+[[nodiscard]] std::uint64_t growth_in(const Redo& redo);
+
+// The end of a store's log: the groups that are sealed but not yet readable. Each is *forced* to
+// this disk, perhaps *marked* outside the log, and *indexed* once it is *durable*.
+//
+// A single server is a leader with no followers, and its groups are durable once they are marked.
+// A cluster's member begins by following a primary (replica/following.cpp), and can be promoted
+// once (replica/leading.cpp). To follow again, the store is reopened.
 //
 // 1. Only durable groups are applied, so the pages, checkpoints and root never need undoing.
 // 2. Only groups that are not durable are cut, and the mark of `state` is lowered first.
 // 3. It leads with its own log, and admits only what one standby in sync has room for too.
 //
-// The member makes its calls from one thread, and none of them waits for the disk.
-class ReplicatedLog {
+// force(), mark() and index() may run side by side, each on one thread at a time. The member makes
+// its calls from one thread, and none of them waits for the disk.
+class LogPipeline {
  public:
   // Called on the store's threads.
   struct Listener {
-    std::function<void(const Buffer& group)> on_sealed;  // Before it is forced.
-    std::function<void()> on_forced;
-    std::function<void()> on_marked;
-    std::function<void()> on_room_wanted;  // For take_wanted(). It must not call the store.
-    std::function<void()> on_opened;       // The opening record is visible.
+    // Before it is forced.
+    std::function<void(const Buffer& group)> on_sealed = [](const Buffer& /*group*/) {};
+    std::function<void()> on_forced = [] {};
+    std::function<void()> on_marked = [] {};
+    std::function<void()> on_room_wanted = [] {};  // For take_wanted(). It must not call the store.
+    std::function<void()> on_opened = [] {};       // The opening record is visible.
+  };
+  struct Work {
+    bool to_force = false;
+    bool to_mark = false;
+    bool to_index = false;
+    bool awaits_mark = false;  // What has been forced is not durable without it.
   };
 
-  ReplicatedLog(const ReplicaParts& parts, Replayed replayed);
+  LogPipeline(const StoreParts& parts, Replayed replayed, bool member);
 
   // For the member. This comes first. After any other, the writer may have work.
   void listen(Listener listener) { listener_ = std::move(listener); }
@@ -112,12 +133,28 @@ class ReplicatedLog {
   // `growth` is the demand's pages, less what it leaves behind for revisions.
   [[nodiscard]] Admission admit(const Space::Demand& demand, std::uint64_t growth, Admission own);
   [[nodiscard]] Admission admit_small(Admission own);
-  [[nodiscard]] bool has_work() const;
-  bool force(const std::function<void(CommitNumber)>& await_followers);
-  [[nodiscard]] std::optional<Forced> index();
+  [[nodiscard]] Work work() const;
+  // Whether a force or a mark is wanted or under way. Appends that await a group do not count.
+  [[nodiscard]] bool has_work() const { return waits_for_force() || waits_for_mark(); }
+  [[nodiscard]] bool waits_for_force() const;
+  [[nodiscard]] bool waits_for_mark() const;
+  // Forces one group, or a run of accepted ones, and says whether there was any.
+  bool force();
+  // Only for a single server, and in place of a call of force(). The room has been reserved.
+  void force_unappended(std::vector<LogRecord> records);
+  void mark();
   void mark_durable();
+  [[nodiscard]] DurableEnd durable_end() const;
+  // Applies the durable groups that begin before the address.
+  [[nodiscard]] std::optional<Forced> index(
+      std::uint64_t through = std::numeric_limits<std::uint64_t>::max());
+  // For a single server that will acknowledge nothing more. Gives the end of what it has applied.
+  [[nodiscard]] ReplayPoint index_all_forced();
+  [[nodiscard]] bool is_members() const { return member_; }
 
  private:
+  static constexpr std::uint64_t most_groups_waiting = 16;  // Of the largest size.
+
   // What the log amounts to, up to some point.
   struct Summary {
     LogPoint end;
@@ -126,9 +163,9 @@ class ReplicatedLog {
     TermRecord term;
     std::uint64_t growth = 0;  // The most that its redo adds to the pages, from any start.
 
-    void add(const Group& group, std::uint64_t its_growth);
+    void add(const Group& group);
   };
-  enum class Origin : std::uint8_t { another, opening, appends };
+  enum class Origin : std::uint8_t { another, opening, appends, unappended };
   struct Pending {
     Group group;
     Origin origin = Origin::another;
@@ -142,25 +179,27 @@ class ReplicatedLog {
   [[nodiscard]] const Summary& last() const STRAKE_REQUIRES(mutex_);
   // Of the last point that is not past `address`, or else of the first that is known.
   [[nodiscard]] const Summary& at(std::uint64_t address) const STRAKE_REQUIRES(mutex_);
-  void push(Group group, Origin origin, std::uint64_t growth) STRAKE_REQUIRES(mutex_);
+  void push(Group group, Origin origin) STRAKE_REQUIRES(mutex_);
   bool advance_durable() STRAKE_REQUIRES(mutex_);
   void cut(LogPoint point) STRAKE_REQUIRES(mutex_);
   // Revisions then have room promised for what the pending groups leave behind, and no more.
   void renew_promises() STRAKE_REQUIRES(mutex_);
   [[nodiscard]] std::optional<Acceptance> judge_place(const Group& group) const
       STRAKE_REQUIRES(mutex_);
-  [[nodiscard]] bool wants_mark() const STRAKE_REQUIRES(mutex_);
+  // The address to which the mark should move, or zero.
+  [[nodiscard]] std::uint64_t wanted_mark() const STRAKE_REQUIRES(mutex_);
   [[nodiscard]] Admission check_standbys(const Space::Demand& demand) STRAKE_REQUIRES(mutex_);
 
   [[nodiscard]] Admission reserve_for(const Group& group, const Space::Demand& demand, bool sole);
   [[nodiscard]] Admission unless_log_is_held(Admission admission);
   bool force_sealed();
-  bool force_appends();
-  void note_forced(LogPoint end);
+  void force_own(std::vector<LogRecord> records, Origin origin);
+  void note_forced(LogPoint end, bool needs_no_mark = false);
   void move_mark(std::uint64_t address);
   void apply_anothers(Group& group);
 
-  const ReplicaParts& parts_;
+  const StoreParts& parts_;
+  const bool member_;
   Listener listener_;
   std::atomic<bool> opened_ = false;
   std::atomic<bool> publishing_ = true;
@@ -185,6 +224,7 @@ class ReplicatedLog {
   bool leads_ STRAKE_GUARDED_BY(mutex_) = false;
   std::uint64_t opening_end_ STRAKE_GUARDED_BY(mutex_) = 0;
   bool writing_ STRAKE_GUARDED_BY(mutex_) = false;
+  bool marking_ STRAKE_GUARDED_BY(mutex_) = false;
   bool cut_ STRAKE_GUARDED_BY(mutex_) = false;  // The writer has yet to go back to `forced_`.
   bool mark_every_force_ STRAKE_GUARDED_BY(mutex_) = false;
   bool mark_requested_ STRAKE_GUARDED_BY(mutex_) = false;
