@@ -3,6 +3,8 @@
 #include <array>
 #include <bit>
 
+#include "model/limits.hpp"
+
 namespace strake {
 
 void PageView::last_edits(Indexes& indexes) const {
@@ -50,6 +52,12 @@ std::size_t PageView::count_in(const ObjectSet& serials) const {
   std::size_t count = 0;
   for_each_in(serials, [&](const Object& /*object*/) { ++count; });
   return count;
+}
+
+Page PageView::build() const {
+  if (length_ == 0) return *image_;
+  strake::warm(image_->encoded().bytes(), limits::page);
+  return select(ObjectSet::all());
 }
 
 Page PageView::select(const ObjectSet& serials) const {

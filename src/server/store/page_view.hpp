@@ -79,7 +79,7 @@ class PageView {
   [[nodiscard]] std::size_t count_in(const ObjectSet& serials) const;
   [[nodiscard]] Page select(const ObjectSet& serials) const;
   // The whole version as an image of its own.
-  [[nodiscard]] Page build() const { return length_ == 0 ? *image_ : select(ObjectSet::all()); }
+  [[nodiscard]] Page build() const;
 
  private:
   using Indexes = SmallVector<std::uint64_t, 128>;

@@ -24,33 +24,12 @@ CommitNumber Cleaner::horizon(CommitNumber oldest_unfolded) const {
   return contents_.snapshots->oldest_from(recent).value_or(newest);
 }
 
-void Cleaner::add_recipes(PageId page, CommitNumber as_of, std::vector<Recipe>& recipes) {
-  auto last = contents_.index.recipe(page, as_of, Use::no);
-  if (!last || last->stored) return;
-  add_recipes_before(page, last->commit, recipes);
-  recipes.push_back(std::move(*last));
-}
-
-void Cleaner::add_recipes_before(PageId page, CommitNumber version, std::vector<Recipe>& recipes) {
-  for (const CommitNumber commit : contents_.index.to_store_before(page, version)) {
-    auto recipe = contents_.index.recipe(page, commit, Use::no);
-    if (recipe && !recipe->stored) recipes.push_back(std::move(*recipe));
+std::vector<PageChange> Cleaner::versions_for(const Backlog::Batch& batch, CommitNumber as_of) {
+  std::vector<PageChange> versions;
+  for (const PageId page : contents_.index.unfolded_among(batch.changes)) {
+    contents_.index.list_to_store(page, as_of, versions);
   }
-}
-
-std::vector<Recipe> Cleaner::recipes_for(const Backlog::Batch& batch, CommitNumber as_of) {
-  std::vector<PageId> pages;
-  pages.reserve(batch.changes.size());
-  for (const auto [page, commit] : batch.changes) pages.push_back(page);
-  contents_.index.warm(pages);
-  pages.clear();
-  for (const auto [page, commit] : batch.changes) {
-    if (contents_.index.base_commit(page) < commit) pages.push_back(page);
-  }
-  sort_unique(pages);
-  std::vector<Recipe> recipes;
-  for (const PageId page : pages) add_recipes(page, as_of, recipes);
-  return recipes;
+  return versions;
 }
 
 Progress Cleaner::fold(std::uint64_t bytes, Slabs::Index spare) {
@@ -69,9 +48,9 @@ Progress Cleaner::fold_oldest(std::uint64_t bytes, Output output) {
   auto batch =
       contents_.backlog.take(std::min(bytes / bytes_per_change_ + 1, most_changes_per_fold));
   if (!batch) return Progress::none;
-  auto recipes = recipes_for(*batch, horizon(batch->changes.back().commit));
-  prunes_earned_ += prunes_per_folded_page * recipes.size();
-  const bool written = build_and_write(std::move(recipes), output);
+  const auto versions = versions_for(*batch, horizon(batch->changes.back().commit));
+  prunes_earned_ += prunes_per_folded_page * versions.size();
+  const bool written = build_and_write(versions, output);
   contents_.backlog.hand_back(*batch, written && output.all_placed);
   if (!written) return output.last_write;
   bytes_per_change_ = (3 * bytes_per_change_ + output.bytes / batch->changes.size()) / 4 + 1;
@@ -92,7 +71,7 @@ Progress Cleaner::fold_without_growing() {
     return PageFile::stored_size(image) > contents_.index.base_address(image.id).location.size();
   };
   output.spare = Slabs::reserve / 2;
-  const bool written = build_and_write(recipes_for(batch, contents_.newest().commit()), output);
+  const bool written = build_and_write(versions_for(batch, contents_.newest().commit()), output);
   const Slabs& slabs = contents_.file.slabs();
   // With its reserve whole, only an image of many slabs can fail, and that must not block the rest.
   if (!written && slabs.usage().free < Slabs::reserve * slabs.slab_bytes()) {
@@ -112,23 +91,25 @@ Progress Cleaner::fold_without_room() {
     if (size > 0) contents_.file.slabs().expect_loss(base, excess(base.size(), size));
     return size > 0;
   };
-  std::ignore = build_and_write(recipes_for(batch, contents_.newest().commit()), output);
+  std::ignore = build_and_write(versions_for(batch, contents_.newest().commit()), output);
   folded_without_room_ = batch.first + batch.changes.size();
   return Progress::some;
 }
 
-bool Cleaner::build_and_write(std::vector<Recipe> recipes, Output& output) {
-  for (auto next = recipes.begin(); next != recipes.end();) {
+bool Cleaner::build_and_write(std::span<const PageChange> versions, Output& output) {
+  for (auto next = versions.begin(); next != versions.end();) {
     if (output.heeds_bound && output.bytes > 0 && contents_.file.slabs().overgrown()) {
       output.all_placed = false;
       break;
     }
     std::vector<Recipe> some;
-    for (std::uint64_t size = 0; next != recipes.end() && size < options_.batch_bytes * 3 / 2;
+    for (std::uint64_t size = 0; next != versions.end() && size < options_.batch_bytes * 3 / 2;
          ++next) {
-      size += next->start ? next->start->size() : next->source.location.size();
-      size += next->changes.empty() ? 0 : next->changes.front().place.size;
-      some.push_back(std::move(*next));
+      auto recipe = contents_.builder.recipe_to_store(*next);
+      if (!recipe) continue;
+      size += recipe->start ? recipe->start->size() : recipe->source.location.size();
+      size += recipe->changes.empty() ? 0 : recipe->changes.front().place.size;
+      some.push_back(std::move(*recipe));
     }
     auto images = readers_.count_during([&] {
       return contents_.builder.build(std::move(some), Retry::no);  // That is left to mend().
@@ -366,10 +347,12 @@ Progress Cleaner::mend_page(std::span<const Image> images) {
   if (images.empty()) return Progress::none;
   Output output = begin_repair();
   output.spare = Slabs::least_reserve;  // It gives back the damaged image's place.
-  std::vector<Recipe> earlier;
-  if (!contents_.index.revisions().empty())
-    add_recipes_before(images.front().id, images.front().commit, earlier);
-  const bool written = build_and_write(std::move(earlier), output) &&
+  std::vector<PageChange> earlier;
+  if (!contents_.index.revisions().empty()) {
+    contents_.index.list_to_store(images.front().id, images.front().commit, earlier);
+    if (!earlier.empty()) earlier.pop_back();  // That one is built already.
+  }
+  const bool written = build_and_write(earlier, output) &&
                        write(Stream::cleaned, images, options_.batch_bytes, output);
   return written ? Progress::some : output.last_write;
 }

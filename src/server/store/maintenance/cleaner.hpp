@@ -43,11 +43,9 @@ class Cleaner {
 
  private:
   [[nodiscard]] CommitNumber horizon(CommitNumber oldest_unfolded) const;
-  // For the page as of a commit, and first for any earlier version that snapshots or
-  // revisions need stored. The second adds only those.
-  void add_recipes(PageId page, CommitNumber as_of, std::vector<Recipe>& recipes);
-  void add_recipes_before(PageId page, CommitNumber version, std::vector<Recipe>& recipes);
-  [[nodiscard]] std::vector<Recipe> recipes_for(const Backlog::Batch& batch, CommitNumber as_of);
+  // The versions that fold the batch's changes, and any later ones to their pages up to `as_of`.
+  [[nodiscard]] std::vector<PageChange> versions_for(const Backlog::Batch& batch,
+                                                     CommitNumber as_of);
   [[nodiscard]] Backlog::Batch peek(std::uint64_t from) const;
   [[nodiscard]] Progress empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_per_write);
   // One job's writing.
@@ -71,7 +69,7 @@ class Cleaner {
   [[nodiscard]] Progress move_out(std::vector<Image> images, bool eager,
                                   std::uint64_t bytes_per_write, Output& output);
   // These fail if the page file has no room, and `last_write` then says why.
-  [[nodiscard]] bool build_and_write(std::vector<Recipe> recipes, Output& output);
+  [[nodiscard]] bool build_and_write(std::span<const PageChange> versions, Output& output);
   [[nodiscard]] bool write(Stream stream, std::span<const Image> images,
                            std::uint64_t bytes_per_write, Output& output);
   [[nodiscard]] bool write_and_place(Stream stream, std::span<const Image> images,

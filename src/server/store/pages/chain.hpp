@@ -94,11 +94,14 @@ class Chain {
   [[nodiscard]] std::uint64_t size_bound() const { return size_ + growth_; }
   [[nodiscard]] bool measured() const { return growth_ == 0; }
 
-  // Starts bringing the base, what follows it and the room for one more into the processor's cache.
-  void warm() const {
-    warm_all(std::span(versions_.data(), std::min(versions_.size() + 1, versions_.capacity()))
-                 .subspan(base_),
-             1024);
+  // These start the memory misses of append(), in two steps.
+  void warm_end() const {
+    warm_all(std::span(&newest(), versions_.size() < versions_.capacity() ? 2 : 1));
+    live.page ? LivePage::warm_header(live.page.get()) : warm_one(base().cached);
+  }
+  void warm_for_edit(Serial serial) const {
+    if (live.page) return live.page->warm_for_edit(serial);
+    if (base().cached) warm_one(*base().cached);
   }
 
   // The version that the state at `commit` sees, or null if that has been dropped.

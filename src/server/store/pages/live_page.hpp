@@ -41,6 +41,11 @@ class LivePage {
   // At least the serials that changed in that span. Nothing if the stamps do not reach so far back.
   [[nodiscard]] std::optional<ObjectSet> changed_between(CommitNumber after,
                                                          CommitNumber through) const;
+  // It only prefetches, so `page` may have been freed.
+  static void warm_header(const LivePage* page) {
+    constexpr std::size_t with_first_serials = 160;
+    warm({reinterpret_cast<const std::byte*>(page), with_first_serials});
+  }
   void note_read() const {
     if (!read_.load(std::memory_order_relaxed)) read_.store(true, std::memory_order_relaxed);
     touch();
@@ -65,6 +70,13 @@ class LivePage {
   // How many edits a commit's redo for the page makes. Nothing if it clears the page, or has so
   // many that a new image is the better way.
   [[nodiscard]] static std::optional<std::size_t> count_edits(Bytes records);
+  // Starts the memory misses of apply().
+  void warm_for_edit(Serial serial) const {
+    const std::size_t length = end().length;
+    warm_all(std::span(serials(), length + 1));
+    warm_all(std::span(edits() + length, 1));
+    newest().warm(serial);
+  }
   [[nodiscard]] bool has_room_for(std::size_t edits) const {
     return end().length + edits <= capacity_;
   }

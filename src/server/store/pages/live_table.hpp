@@ -33,9 +33,7 @@ class LiveTable {
     if (const Place* place = place_of(id)) warm_one(*place);
   }
   void warm_page(PageId id) const {
-    constexpr std::size_t with_first_serials = 160;
-    if (const LivePage* page = listed_at(id))
-      warm({reinterpret_cast<const std::byte*>(page), with_first_serials});
+    if (const LivePage* page = listed_at(id)) LivePage::warm_header(page);
   }
 
  private:

@@ -240,6 +240,20 @@ Page PageBuilder::try_to_mend(PageId id, Page page, bool for_reader, Retry retry
   return *bottom;
 }
 
+std::optional<Recipe> PageBuilder::recipe_to_store(PageChange version) {
+  const auto [id, commit] = version;
+  const Reclaimer::Guard guard(index_.reclaimer());
+  const LivePage* live = index_.find_live(id);
+  if (live != nullptr && commit > live->folded()) {
+    if (const auto view = live->view(commit)) {
+      probe<"live page folded">();
+      return Recipe{.id = id, .commit = commit, .start = view->build()};
+    }
+  }
+  auto recipe = index_.recipe(id, commit, Use::no);
+  return recipe && recipe->commit == commit && !recipe->stored ? std::move(recipe) : std::nullopt;
+}
+
 std::vector<Image> PageBuilder::build(std::vector<Recipe> recipes, Retry retry) {
   fetch_starts(recipes, /*for_reader=*/false, retry);
   std::vector<Image> images;

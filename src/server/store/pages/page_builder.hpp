@@ -38,6 +38,9 @@ class PageBuilder {
   // As in PageReader, for a caller that holds a guard. An image that is not live goes into `built`.
   [[nodiscard]] std::optional<PageView> view(PageId id, const Snapshot& state, bool bulk,
                                              std::forward_list<Page>& built);
+  // For a version that is to be stored. If its page is live, this has the version itself for a
+  // start. Nothing if it has been stored or dropped meanwhile.
+  [[nodiscard]] std::optional<Recipe> recipe_to_store(PageChange version);
   // Leaves out the versions that have been dropped meanwhile, or folded past and left in the log.
   [[nodiscard]] std::vector<Image> build(std::vector<Recipe> recipes, Retry retry = Retry::yes);
   // For a remnant that build() has given. Throws DiskError if the whole disk fails.

@@ -247,6 +247,43 @@ class PageIndex::Access {
   bool cache_grew_ = false;
 };
 
+// Lends the chains of a few pages at once. Taking a mutex waits for all earlier memory misses, so
+// it takes all the mutexes first. It waits for none while it holds another, and so may stop short.
+class PageIndex::Glance {
+ public:
+  Glance(PageIndex& index, std::span<const PageId> ids) STRAKE_UNCHECKED : index_(index) {
+    std::size_t count = 0;
+    for (const PageId id : ids) {
+      Mutex& mutex = index.shard_of(id).mutex;
+      if (held_ == 0) {
+        mutex.lock();
+      } else if ((held_ & bit_of(id)) == 0 && !mutex.try_lock()) {
+        break;
+      }
+      held_ |= bit_of(id);
+      ++count;
+    }
+    for (const PageId id : ids.first(count))
+      chains.push_back(find_in(index.shard_of(id).chains, id));
+  }
+  Glance(const Glance&) = delete;
+  Glance& operator=(const Glance&) = delete;
+  ~Glance() STRAKE_UNCHECKED {
+    for (; held_ != 0; held_ &= held_ - 1) index_.shards_[std::countr_zero(held_)].mutex.unlock();
+  }
+
+  SmallVector<const Chain*, warmed_together> chains;  // Of the first pages. Null if one has none.
+
+ private:
+  static_assert(shard_count <= 64);
+  [[nodiscard]] static std::uint64_t bit_of(PageId id) {
+    return std::uint64_t{1} << shard_number(id);
+  }
+
+  PageIndex& index_;
+  std::uint64_t held_ = 0;
+};
+
 PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log,
                      Reclaimer& reclaimer)
     : budget_(memory_bytes),
@@ -256,23 +293,19 @@ PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& sl
       reclaimer_(reclaimer),
       live_(memory_bytes, reclaimer) {}
 
-void PageIndex::warm(std::span<const PageId> ids) {
-  constexpr std::size_t most_at_once = 16;
-  for (auto id = ids.begin(); id != ids.end();) {
-    Shard& shard = shard_of(*id);
-    SmallVector<const Chain*, most_at_once> chains;
-    const MutexLock lock(shard.mutex);
-    for (; id != ids.end() && &shard_of(*id) == &shard && chains.size() < most_at_once; ++id) {
-      if (const Chain* chain = find_in(shard.chains, *id)) chains.push_back(chain);
-    }
-    for (const Chain* chain : chains) chain->warm();
-    for (const Chain* chain : chains) {
-      if (chain->live.page) {
-        warm_one(*chain->live.page);
-      } else if (const auto& entry = chain->base().cached) {
-        warm_one(*entry);
-      }
-    }
+void PageIndex::warm_for_append(std::span<const PageRedo> changes) {
+  SmallVector<PageId, warmed_together> ids;
+  for (const PageRedo& change : changes) {
+    ids.push_back(change.page);
+    table_.warm_head(change.page);
+  }
+  const Glance glance(*this, {ids.data(), ids.size()});
+  for (const Chain* chain : glance.chains) {
+    if (chain != nullptr) chain->warm_end();
+  }
+  for (auto change = changes.begin(); const Chain* chain : glance.chains) {
+    const Serial serial = change++->objects.ranges().front().first;
+    if (chain != nullptr) chain->warm_for_edit(serial);
   }
 }
 
@@ -346,9 +379,25 @@ void PageIndex::find_redo(PageId id, std::span<const CommitNumber> commits,
   }
 }
 
-CommitNumber PageIndex::base_commit(PageId id) {
-  if (const auto known = head(id); !known.dirty) return known.newest;
-  return Access(*this, id).chain().base().commit;
+// Most changes have been folded along with an earlier one, so this runs far more often than a fold.
+std::vector<PageId> PageIndex::unfolded_among(std::span<const PageChange> changes) {
+  std::vector<PageId> pages;
+  while (!changes.empty()) {
+    const auto some = changes.first(std::min(changes.size(), warmed_together));
+    SmallVector<PageId, warmed_together> ids;
+    for (const PageChange& change : some) ids.push_back(change.page);
+    const Glance glance(*this, {ids.data(), ids.size()});
+    changes = changes.subspan(glance.chains.size());
+    for (const Chain* chain : glance.chains) {
+      if (chain != nullptr) warm_one(chain->base().commit);
+    }
+    for (auto change = some.begin(); const Chain* chain : glance.chains) {
+      const auto [page, commit] = *change++;
+      if (chain != nullptr && chain->base().commit < commit) pages.push_back(page);
+    }
+  }
+  sort_unique(pages);
+  return pages;
 }
 
 ImageAddress PageIndex::base_address(PageId id) {
@@ -392,8 +441,15 @@ std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) 
   return from(idle);
 }
 
-std::vector<CommitNumber> PageIndex::to_store_before(PageId id, CommitNumber commit) {
-  return Access(*this, id).chain().to_store_before(commit, snapshots_, revisions_);
+void PageIndex::list_to_store(PageId id, CommitNumber as_of, std::vector<PageChange>& versions) {
+  const Access access(*this, id);
+  Chain& chain = access.chain();
+  const Version* last = kept_instead_of(chain, id, as_of) ? nullptr : chain.as_of(as_of);
+  if (last == nullptr || last->stored()) return;
+  for (const CommitNumber commit : chain.to_store_before(last->commit, snapshots_, revisions_)) {
+    versions.push_back({id, commit});
+  }
+  versions.push_back({id, last->commit});
 }
 
 std::vector<Recipe> PageIndex::recipes_in(Slabs::Index slab, std::span<const PageId> ids) {

@@ -10,6 +10,7 @@
 #include "store/pages/memory_budget.hpp"
 #include "store/pages/packed_versions.hpp"
 #include "store/pages/page_table.hpp"
+#include "store/pages/page_version.hpp"
 
 namespace strake::storage {
 
@@ -31,9 +32,10 @@ class PageIndex {
   PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log,
             Reclaimer& reclaimer);
 
-  // Starts bringing what it knows of these pages into the processor's cache. That lies behind four
-  // memory misses each, and here those of neighbouring pages overlap.
-  void warm(std::span<const PageId> ids);
+  // Starts bringing into the processor's cache what append() will need for these changes. That lies
+  // behind five memory misses each, and here those of several pages overlap.
+  static constexpr std::size_t warmed_together = 16;
+  void warm_for_append(std::span<const PageRedo> changes);
 
   // Indexes forced redo, unless the base image already holds it. Says whether the new version
   // should be built at once.
@@ -47,7 +49,8 @@ class PageIndex {
   // As in Store.
   [[nodiscard]] Bytes logged_redo(PageId id, CommitNumber commit);
   void find_redo(PageId id, std::span<const CommitNumber> commits, std::span<Buffer> records);
-  [[nodiscard]] CommitNumber base_commit(PageId id);
+  // The pages that have any of these changes unfolded, ascending.
+  [[nodiscard]] std::vector<PageId> unfolded_among(std::span<const PageChange> changes);
   [[nodiscard]] ImageAddress base_address(PageId id);
   // The newest image's size, if no redo has come since that was last built.
   [[nodiscard]] std::optional<std::uint64_t> measured_size(PageId id);
@@ -60,8 +63,9 @@ class PageIndex {
   [[nodiscard]] Reclaimer& reclaimer() const { return reclaimer_; }
   // Nothing if no version that old is kept.
   [[nodiscard]] std::optional<Recipe> recipe(PageId id, CommitNumber as_of, Use use);
-  // As in Chain.
-  [[nodiscard]] std::vector<CommitNumber> to_store_before(PageId id, CommitNumber commit);
+  // Lists the version that the state at `as_of` sees, unless it is stored, and before it those that
+  // Chain::to_store_before() gives.
+  void list_to_store(PageId id, CommitNumber as_of, std::vector<PageChange>& versions);
   // For the versions of these pages that are stored in a slab.
   [[nodiscard]] std::vector<Recipe> recipes_in(Slabs::Index slab, std::span<const PageId> ids);
   // For the images that the page keeps for revisions.
@@ -88,7 +92,7 @@ class PageIndex {
   // `mends` is the damage's count from before the image was built. If that has changed, a remnant
   // is refused, since it could take the place of the page that was mended. The `layers` that a
   // remnant rests on are kept as a damaged image is, and the caller still releases them. It is also
-  // refused if the base would skip a version that a revision sees: see to_store_before().
+  // refused if the base would skip a version that a revision sees: see list_to_store().
   [[nodiscard]] bool place(const Image& image, Location location, bool cache, std::uint64_t mends,
                            std::span<const Location> layers);
   // Drops the page's old versions that no snapshot needs any more.
@@ -148,8 +152,10 @@ class PageIndex {
     std::int64_t extra_allowance STRAKE_GUARDED_BY(mutex) = 0;
   };
   class Access;
+  class Glance;
 
-  [[nodiscard]] Shard& shard_of(PageId id) { return shards_[extent_of(id) % shard_count]; }
+  [[nodiscard]] static std::size_t shard_number(PageId id) { return extent_of(id) % shard_count; }
+  [[nodiscard]] Shard& shard_of(PageId id) { return shards_[shard_number(id)]; }
   [[nodiscard]] PageRow row(Shard& shard, PageId id) const STRAKE_REQUIRES(shard.mutex);
   [[nodiscard]] std::int64_t shards_in_use() const;
   void trim(Shard& shard) STRAKE_REQUIRES(shard.mutex);

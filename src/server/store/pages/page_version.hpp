@@ -3,6 +3,12 @@
 
 namespace strake {
 
+// One commit's change to one page, or the version that it made.
+struct PageChange {
+  PageId page = 0;
+  CommitNumber commit = 0;
+};
+
 // A page as one commit left it. It is the same on every member of a cluster.
 struct PageVersion {
   PageId page = 0;

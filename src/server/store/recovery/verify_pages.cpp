@@ -11,7 +11,7 @@ std::vector<Recipe> revisions_recipes(PageIndex& index, PageId id) {
   std::vector<Recipe> recipes = index.kept_recipes(id);
   // One may see the base, though redo has since replaced all of it. If the oldest that rests on the
   // base is whole, so are the later ones.
-  const auto oldest = index.revisions().oldest_from(index.base_commit(id));
+  const auto oldest = index.revisions().oldest_from(index.base_address(id).commit);
   if (oldest && *oldest < index.head(id).newest) {
     recipes.push_back(index.recipe(id, *oldest, Use::no).value());
   }

@@ -5,6 +5,7 @@
 
 #include "base/mutex.hpp"
 #include "store/log/records.hpp"
+#include "store/pages/page_version.hpp"
 #include "store/reclaimer.hpp"
 
 namespace strake::storage {
@@ -21,10 +22,7 @@ struct ReplayPoint {
 // retires that. No I/O. Thread-safe.
 class Backlog {
  public:
-  struct Change {
-    PageId page = 0;
-    CommitNumber commit = 0;
-  };
+  using Change = PageChange;
   // What one group adds.
   struct Entry {
     ReplayPoint after;

@@ -78,27 +78,40 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
   index.aside().note(number, {redos.data(), redos.size()});
   if (const auto order = revision_order_in(*redos.back())) index.revisions().obey(*order, number);
 
-  for (const auto& [part, logged, address] : parts) {
-    SmallVector<PageId, 16> ids;
-    for (const PageRedo& page : part.pages()) ids.push_back(page.page);
-    index.warm({ids.data(), ids.size()});
-    for (const PageRedo& page : part.pages()) {
-      const std::uint64_t offset = page.records.data() - part.encoded().data();
-      const auto size = static_cast<std::uint32_t>(page.records.size());
-      Change change{logged.part(offset, size), {address + offset, size}};
-      entry.left_behind += index.left_by_change(page.page);
-      if (index.append(page.page, number, std::move(change), page.growth) && serving) {
-        builder.refresh(page.page);
-      }
-      entry.changes.push_back({page.page, number});
-      entry.growth += page.growth;
-    }
+  for (const Reassembled::Part& each : parts) {
+    const Redo& part = each.redo;
+    index_part(each, number, entry, serving);
     if (serving && admitted) page_limit.indexed(part);
     const std::uint64_t overhead = (part.pages().size() + 1) * index_overhead;
     entry.weight += overhead;
     if (large) entry.large_weight += LogWriter::room_for(part.size()) + overhead;
   }
   ledger.add(Receipt{{id.epoch, id.session}, id.sequence, number});
+}
+
+void Contents::index_part(const Reassembled::Part& part, CommitNumber commit, Backlog::Entry& entry,
+                          bool serving) {
+  const auto offset_of = [&](const PageRedo& page) -> std::size_t {
+    return page.records.data() - part.redo.encoded().data();
+  };
+  for (std::span rest = part.redo.pages(); !rest.empty();) {
+    const auto some = rest.first(std::min(rest.size(), PageIndex::warmed_together));
+    rest = rest.subspan(some.size());
+    warm_all(rest);
+    for (const PageRedo& page : some) warm(part.logged.bytes().subspan(offset_of(page)), 8);
+    index.warm_for_append(some);
+    for (const PageRedo& page : some) {
+      const std::size_t offset = offset_of(page);
+      const auto size = static_cast<std::uint32_t>(page.records.size());
+      Change change{part.logged.part(offset, size), {part.address + offset, size}};
+      entry.left_behind += index.left_by_change(page.page);
+      if (index.append(page.page, commit, std::move(change), page.growth) && serving) {
+        builder.refresh(page.page);
+      }
+      entry.changes.push_back({page.page, commit});
+      entry.growth += page.growth;
+    }
+  }
 }
 
 Snapshot Contents::publish() {

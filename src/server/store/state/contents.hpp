@@ -60,6 +60,8 @@ class Contents {
     return newest_;
   }
   void commit(const Reassembled& whole, Backlog::Entry& entry, bool serving, bool admitted);
+  void index_part(const Reassembled::Part& part, CommitNumber commit, Backlog::Entry& entry,
+                  bool serving);
 
   const std::uint64_t small_commit_bytes_;
   Reassembler reassembler_;
