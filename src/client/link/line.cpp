@@ -233,14 +233,14 @@ void Line::serve(const CallPointer& call) {
   const bool blocked = call->blocked;
   lock.unlock();
   if (blocked) write(call);
-  if (const CallPointer reading = start_reading()) {
+  if (const CallPointer reading = start_reading(/*is_watched=*/false)) {
     read(reading);
     stop_reading(reading);
   }
 }
 
 bool Line::attend(std::unique_lock<std::mutex>& lock, Duration span) noexcept {
-  CallPointer call = start_reading();
+  CallPointer call = start_reading(/*is_watched=*/true);
   if (!call) return false;
   lock.unlock();
   for (const Time until = LeaseClock::now() + span; span > 0s; span = until - LeaseClock::now()) {
@@ -252,10 +252,10 @@ bool Line::attend(std::unique_lock<std::mutex>& lock, Duration span) noexcept {
   return true;
 }
 
-Line::CallPointer Line::start_reading() {
+Line::CallPointer Line::start_reading(bool is_watched) {
   const MutexLock lock(mutex_);
   if (!call_ || !call_->open || std::exchange(call_->reading, true)) return nullptr;
-  watch_socket(*call_);
+  if (is_watched) watch_socket(*call_);
   return call_;
 }
 

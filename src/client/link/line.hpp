@@ -43,7 +43,8 @@ class Line : public std::enable_shared_from_this<Line> {
   void open(const CallPointer& call, std::unique_ptr<Channel> channel);
   void serve(const CallPointer& call);
   // One thread at a time reads, between these two. read() says whether anything came of it.
-  [[nodiscard]] CallPointer start_reading();
+  // The socket watcher stops by itself once it has reported the socket.
+  [[nodiscard]] CallPointer start_reading(bool is_watched);
   void stop_reading(const CallPointer& call);
   bool read(const CallPointer& call) noexcept;
   // The next message that has come whole.

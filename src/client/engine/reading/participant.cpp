@@ -48,8 +48,11 @@ void Participant::finish(bool server_knows) noexcept {
   if (attached_) waits_.publish(footprint_.begin.retries);
   Client::Current* now = current();
   if (!std::exchange(attached_, false) || now == nullptr) return;
-  client_.contain(
-      [&]() STRAKE_REQUIRES(client_mutex) { now->session.detach(footprint_, !server_knows); });
+  client_.contain([&]() STRAKE_REQUIRES(client_mutex) {
+    now->session.detach(footprint_, !server_knows);
+    // Most transactions end between two ticks, and so need cost none.
+    if (!now->session.awaits_answers()) client_.plan_ticks();
+  });
   // Others may be waiting for its locks. A snapshot that is not shared can go later.
   if (footprint_.known && (footprint_.locking || shared_) && !server_knows) client_.tell();
 }
