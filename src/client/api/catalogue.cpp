@@ -73,6 +73,12 @@ void insert_key(Attempt::Open& open, PageId root, Key key, Value value, const ch
   if (!open.editor.insert(tree_for(open, root, key), key, value)) taken(key, noun);
 }
 
+void insert_keys(Attempt::Open& open, PageId root, std::vector<tree::Item> items,
+                 const char* noun) {
+  if (const auto key = open.editor.insert_all({open.work, root}, std::move(items)))
+    taken(*key, noun);
+}
+
 Value remove_key(Attempt::Open& open, PageId root, Key key, const char* noun) {
   if (const auto value = open.editor.erase(tree_for(open, root, key), key)) return *value;
   throw NotFound(fmt::format("the {} {} does not exist: look it up first", noun, quoted(key)), {});

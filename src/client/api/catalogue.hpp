@@ -30,6 +30,8 @@ void assign_key(Attempt::Open& open, PageId root, tree::Key key, tree::Value val
 void require_free(Attempt::Open& open, PageId root, tree::Key key, const char* noun);
 void insert_key(Attempt::Open& open, PageId root, tree::Key key, tree::Value value,
                 const char* noun);
+// Likewise. The caller must roll back if it throws.
+void insert_keys(Attempt::Open& open, PageId root, std::vector<tree::Item> items, const char* noun);
 // Returns its value. Throws NotFound.
 tree::Value remove_key(Attempt::Open& open, PageId root, tree::Key key, const char* noun);
 

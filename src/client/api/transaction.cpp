@@ -61,15 +61,10 @@ void bind_all(Open& open, std::optional<IndexId> index,
   keys.reserve(bindings.size());
   for (const auto& binding : bindings) api::check_key(keys.emplace_back(binding.key));
   const PageId root = index ? api::root_of(open, *index, keys) : roots::names;
-  for (std::size_t done = 0; const auto& [key, id] : bindings) {
-    // A batch at a time, since its own splits change where the later keys go.
-    if (done % limits::seeks_per_fetch == 0) {
-      const std::size_t count = std::min(keys.size() - done, limits::seeks_per_fetch);
-      tree::Tree(open.work, root).prefetch(std::span(keys).subspan(done, count));
-    }
-    api::insert_key(open, root, key, value_of(id), index ? "key" : "name");
-    ++done;
-  }
+  std::vector<tree::Item> items;
+  items.reserve(bindings.size());
+  for (const auto& [key, id] : bindings) items.push_back({key, value_of(id)});
+  api::insert_keys(open, root, std::move(items), index ? "key" : "name");
 }
 
 }  // namespace

@@ -10,27 +10,36 @@ std::optional<Value> Draft::find(PageId root, Key key) const {
 }
 
 void Draft::set(const Tree& tree, Key key, std::optional<Value> value) {
-  const std::optional earlier = find(tree.root(), key);
+  Keys& keys = trees_[tree.root()];
+  // Many keys come in order, and are placed in order.
+  auto entry = keys.end();
+  if (!keys.empty() && key <= keys.rbegin()->first) {
+    entry = key <= keys.begin()->first ? keys.begin() : keys.lower_bound(key);
+  }
+  const bool has_it = entry != keys.end() && entry->first == key;
   const std::size_t bytes =
       client::WriteSet::record_overhead + sizeof(Value) + sizeof(KeyLength) + key.size();
-  tree.work().intend_to_write();
-  if (value && !earlier) tree.work().set_aside(bytes);
-  if (earlier && !value) tree.work().give_back(bytes);
-  undo_.push_back({tree.root(), std::string(key), earlier});
-  apply(tree.root(), undo_.back().key, value);
+  if (!has_it && value) {
+    tree.work().set_aside(bytes);
+    undo_.push_back({tree.root(), keys.emplace_hint(entry, key, *value)->first});
+    count_in(key);
+  } else if (has_it && value) {
+    undo_.push_back({tree.root(), entry->first, std::exchange(entry->second, *value)});
+  } else if (has_it) {
+    tree.work().give_back(bytes);
+    undo_.push_back({.root = tree.root(), .removed = extract(keys, entry)});
+  }
 }
 
-void Draft::apply(PageId root, Key key, std::optional<Value> value) {
-  auto& keys = trees_[root];
-  const std::size_t before = keys.size();
-  if (value) {
-    keys.insert_or_assign(keys.end(), std::string(key), *value);
-  } else if (const auto found = keys.find(key); found != keys.end()) {
-    keys.erase(found);
-  }
-  const std::size_t added = keys.size() - before;  // It wraps if one has gone.
-  count_ += added;
-  key_bytes_ += added * key.size();
+void Draft::count_in(Key key) {
+  ++count_;
+  key_bytes_ += key.size();
+}
+
+Draft::Keys::node_type Draft::extract(Keys& keys, Keys::iterator entry) {
+  --count_;
+  key_bytes_ -= entry->first.size();
+  return keys.extract(entry);
 }
 
 std::vector<Item> Draft::items(PageId root, const Bounds& bounds) const {
@@ -54,7 +63,15 @@ std::vector<PageId> Draft::roots() const {
 
 void Draft::roll_back(std::size_t mark) {
   for (; undo_.size() > mark; undo_.pop_back()) {
-    apply(undo_.back().root, undo_.back().key, undo_.back().earlier);
+    auto& [root, key, earlier, removed] = undo_.back();
+    Keys& keys = trees_.at(root);
+    if (removed) {
+      count_in(keys.insert(std::move(removed)).position->first);
+    } else if (earlier) {
+      keys.find(key)->second = *earlier;
+    } else {
+      std::ignore = extract(keys, keys.find(key));
+    }
   }
 }
 

@@ -10,9 +10,9 @@ namespace strake::tree {
 class Draft {
  public:
   [[nodiscard]] std::optional<Value> find(PageId root, Key key) const;
-  // With no value, removes the key. Throws LimitExceeded.
+  // With no value, removes the key. Call Work::intend_to_write() first. Throws LimitExceeded.
   void set(const Tree& tree, Key key, std::optional<Value> value);
-  // In order. Each points into the draft until its key is removed.
+  // In order. Each points into the draft until its key is removed and the marks are forgotten.
   [[nodiscard]] std::vector<Item> items(PageId root, const Bounds& bounds) const;
   [[nodiscard]] std::vector<PageId> roots() const;
   [[nodiscard]] std::size_t count() const { return count_; }
@@ -24,15 +24,18 @@ class Draft {
   void forget_marks() { undo_.clear(); }
 
  private:
+  using Keys = std::map<std::string, Value, std::less<>>;
   struct Undo {
     PageId root = 0;
-    std::string key;
+    Key key;  // Points into its node, which is in the draft or in a later Undo.
     std::optional<Value> earlier;
+    Keys::node_type removed;
   };
 
-  void apply(PageId root, Key key, std::optional<Value> value);
+  void count_in(Key key);
+  Keys::node_type extract(Keys& keys, Keys::iterator entry);
 
-  std::map<PageId, std::map<std::string, Value, std::less<>>> trees_;
+  std::map<PageId, Keys> trees_;
   std::vector<Undo> undo_;
   std::size_t count_ = 0;
   std::size_t key_bytes_ = 0;

@@ -70,23 +70,67 @@ std::optional<Value> Editor::find(const Tree& tree, Key key) const {
 
 bool Editor::insert(const Tree& tree, Key key, Value value) {
   if (draft_.find(tree.root(), key)) return false;
-  const Tree::Spot spot = tree.locate(key, drafts_ ? Tree::Intent::bind : Tree::Intent::place);
-  if (!spot.value) add(tree, spot, {key, value});
-  return !spot.value;
+  const Tree::Spot spot = tree.locate(key, intent());
+  if (spot.value) return false;
+  tree.work().intend_to_write();
+  add(tree, spot, {key, value});
+  return true;
+}
+
+template <class Each>
+void Editor::for_each_spot(const Tree& tree, std::span<const Item> items, bool pinned, Each each) {
+  std::vector<Key> keys;
+  Tree::Spots spots;
+  // A batch at a time, since its own splits change where the later keys go.
+  while (!items.empty()) {
+    keys.resize(std::min(items.size(), limits::seeks_per_fetch));
+    std::ranges::transform(items.first(keys.size()), keys.begin(), &Item::key);
+    if (keys.size() > 1) tree.prefetch(keys);
+    for (std::span<const Key> rest = keys; !rest.empty();) {
+      tree.locate_some(rest, pinned ? Tree::Intent::place : intent(), spots);
+      const std::uint64_t upheavals = upheavals_;
+      for (std::size_t i = 0; i < spots.size() && upheavals == upheavals_; ++i) {
+        if (!each(items.front(), spots[i])) return;
+        items = items.subspan(1);
+        rest = rest.subspan(1);
+      }
+    }
+  }
+}
+
+std::optional<Key> Editor::insert_all(const Tree& tree, std::vector<Item> items) {
+  if (items.empty()) return std::nullopt;
+  std::ranges::sort(items, {}, &Item::key);
+  const auto twice = std::ranges::adjacent_find(items, {}, &Item::key);
+  if (twice != items.end()) return twice->key;
+  std::optional<Key> taken;
+  for_each_spot(tree, items, /*pinned=*/false, [&](const Item& item, const Tree::Spot& spot) {
+    if (spot.value || draft_.find(tree.root(), item.key)) {
+      taken = item.key;
+    } else {
+      if (&item == items.data()) tree.work().intend_to_write();
+      add(tree, spot, item);
+    }
+    return !taken;
+  });
+  return taken;
 }
 
 void Editor::assign(const Tree& tree, Key key, Value value) {
   if (draft_.find(tree.root(), key)) {
+    tree.work().intend_to_write();
     draft_.set(tree, key, value);
   } else if (const Tree::Spot spot = tree.locate(key); spot.value) {
     spot.bucket.save(tree.work(), key, value);
   } else {
+    tree.work().intend_to_write();
     add(tree, spot, {key, value});
   }
 }
 
 std::optional<Value> Editor::erase(const Tree& tree, Key key) {
   if (const auto drafted = draft_.find(tree.root(), key)) {
+    tree.work().intend_to_write();
     draft_.set(tree, key, std::nullopt);
     return drafted;
   }
@@ -120,22 +164,16 @@ void Editor::place(client::Work& work) {
 void Editor::place(const Tree& tree, const Bounds& bounds) {
   const std::vector<Item> items = draft_.items(tree.root(), bounds);
   const bool room_made = !reshaped_.contains(tree.root()) && make_room(tree, items);
-  for (std::size_t done = 0; done < items.size(); ++done) {
-    if (done % limits::seeks_per_fetch == 0 && done + 1 < items.size()) {
-      std::vector<Key> keys(std::min(items.size() - done, limits::seeks_per_fetch));
-      std::ranges::transform(std::span(items).subspan(done, keys.size()), keys.begin(), &Item::key);
-      tree.prefetch(keys);
-    }
-    const std::string key(items[done].key);  // It outlives its place in the draft.
-    const Item item{key, items[done].value};
-    const Tree::Spot spot = tree.locate(item.key, Tree::Intent::place);
+  ++upheavals_;
+  for_each_spot(tree, items, /*pinned=*/true, [&](const Item& item, const Tree::Spot& spot) {
     if (spot.value) {
       damaged(fmt::format("leaf {} of root {} has a key that was locked as absent",
                           page_of(spot.bucket.id()), tree.root()));
     }
     draft_.set(tree, item.key, std::nullopt);  // First, or it would count twice against the limit.
     put(tree, spot, item, room_made);
-  }
+    return true;
+  });
 }
 
 bool Editor::make_room(const Tree& tree, std::span<const Item> items) {
@@ -197,6 +235,7 @@ void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item, bool room_
 
 void Editor::split_now(const Tree& tree, Key key) {
   reshaped_.insert(tree.root());
+  ++upheavals_;
   auto [leaf, page] = tree.whole_leaf(key);
   Contents contents(tree.work(), leaf, page);
   const std::span items = contents.sorted();

@@ -22,6 +22,8 @@ class Editor {
   [[nodiscard]] std::optional<Value> find(const Tree& tree, Key key) const;
   // False, with nothing changed, if the key is there.
   bool insert(const Tree& tree, Key key, Value value);
+  // Gives one of the keys that is there, or comes twice, if any is. The caller must then roll back.
+  [[nodiscard]] std::optional<Key> insert_all(const Tree& tree, std::vector<Item> items);
   void assign(const Tree& tree, Key key, Value value);
   // Returns the value, if the key was there.
   std::optional<Value> erase(const Tree& tree, Key key);
@@ -41,6 +43,12 @@ class Editor {
   [[nodiscard]] const Draft& draft() const { return draft_; }
 
  private:
+  [[nodiscard]] Tree::Intent intent() const {
+    return drafts_ ? Tree::Intent::bind : Tree::Intent::place;
+  }
+  // Calls `each(Item, Spot)` for sorted items in turn, for as long as it returns true.
+  template <class Each>
+  void for_each_spot(const Tree& tree, std::span<const Item> items, bool pinned, Each each);
   // The key is absent, at `spot`.
   void add(const Tree& tree, const Tree::Spot& spot, Item item);
   // Likewise, and the spot is pinned. With `room_made`, what others add does not make it split.
@@ -53,6 +61,7 @@ class Editor {
 
   bool drafts_;
   Draft draft_;
+  std::uint64_t upheavals_ = 0;  // Each outdates the spots that have been found before it.
   boost::unordered_flat_set<PageId> unshared_;  // Leaves that it has made, or split.
   boost::unordered_flat_set<PageId> reshaped_;  // The roots of trees whose branches it has locked.
   HashMap<PageId, std::size_t> added_;          // The bytes that it has put in each leaf.

@@ -15,10 +15,10 @@ using Scratch = boost::container::small_vector<std::byte, 256>;
 template <class Number>
 void append(Scratch& to, Number number, Key key) {
   const std::size_t begin = to.size();
-  to.resize(begin + sizeof number + sizeof(KeyLength) + key.size());
+  to.resize(begin + sizeof number + sizeof(KeyLength) + key.size(), boost::container::default_init);
   store(&to[begin], number);
   store(&to[begin + sizeof number], static_cast<KeyLength>(key.size()));
-  std::ranges::copy(bytes_of(key), to.end() - std::ssize(key));
+  copy_bytes(bytes_of(key), to.data() + to.size() - key.size());
 }
 
 void collect_items(Bytes rest, const Bounds& bounds, std::vector<Item>& items) {
@@ -48,9 +48,8 @@ void Leaf::save(client::Work& work) const {
   work.put(header(), Kind::internal, {bytes.data(), bytes.size()});
 }
 
-Bucket::Bucket(client::Work& work, PageId page, Serial serial) : id_(object_id(page, serial)) {
-  if (const auto object = work.find(id_)) bytes_ = object->bytes;
-}
+Bucket::Bucket(client::Work& work, PageId page, Serial serial)
+    : Bucket(object_id(page, serial), work.find(object_id(page, serial))) {}
 
 void Bucket::save(client::Work& work, Key key, std::optional<Value> value) const {
   Scratch bytes;

@@ -37,6 +37,9 @@ class Bucket {
 
   // Reads it, and so locks it, whether or not it exists.
   Bucket(client::Work& work, PageId page, Serial serial);
+  // As it has been read.
+  Bucket(ObjectId id, const std::optional<Object>& stored)
+      : id_(id), bytes_(stored ? stored->bytes : Bytes()) {}
 
   [[nodiscard]] ObjectId id() const { return id_; }
   [[nodiscard]] std::optional<Value> find(Key key) const { return find_in_bucket(bytes_, key); }

@@ -108,22 +108,30 @@ std::vector<Leaf> divide(const Tree& tree, const Leaf& leaf, std::span<const Key
 void move_items(const Tree& tree, PageId from, PageId to, std::span<const Item> items) {
   client::Work& work = tree.work();
   std::vector<std::pair<Serial, Key>> moves;
-  std::vector<ObjectId> buckets;
-  for (const Item& item : items) {
-    const Serial serial = Bucket::serial_for(tree.root(), item.key);
-    moves.emplace_back(serial, item.key);
-    buckets.insert(buckets.end(), {object_id(from, serial), object_id(to, serial)});
-  }
+  moves.reserve(items.size());
+  for (const Item& item : items)
+    moves.emplace_back(Bucket::serial_for(tree.root(), item.key), item.key);
   // Locks are cheapest to take together, and in order.
-  std::ranges::sort(moves);
-  std::ranges::sort(buckets);
-  work.prefetch(buckets);
+  std::ranges::sort(moves, {}, &std::pair<Serial, Key>::first);
+  std::vector<ObjectId> ids;
+  ids.reserve(2 * moves.size());
+  for (const PageId page : {from, to}) {
+    for (const auto& [serial, key] : moves) ids.push_back(object_id(page, serial));
+  }
+  work.prefetch(ids);
+  std::vector<std::optional<Object>> stored(ids.size());
+  work.find_prefetched(ids, stored);
 
-  for (const auto& [serial, key] : moves) {
-    const Bucket old(work, from, serial);
+  for (std::size_t i = 0; i < moves.size(); ++i) {
+    const auto [serial, key] = moves[i];
+    const auto bucket = [&](std::size_t index) {
+      const bool has_changed = i > 0 && ids[i - 1] == ids[i];
+      return Bucket(ids[index], has_changed ? work.find(ids[index]) : stored[index]);
+    };
+    const Bucket old = bucket(i);
     const auto value = old.find(key);
     if (!value) continue;
-    Bucket(work, to, serial).save(work, key, value);
+    bucket(moves.size() + i).save(work, key, value);
     old.save(work, key, std::nullopt);
   }
 }

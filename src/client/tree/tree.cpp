@@ -16,6 +16,7 @@ using client::Work;
 
 // From far away, the end of a busy index may have moved on each time.
 constexpr unsigned most_fresh_hints = 2;
+constexpr std::size_t most_located = 32;  // Keys, in one visit to a leaf.
 
 bool is_child(const std::optional<Branch>& lower, const Branch& upper) {
   return lower && lower->level() + 1 == upper.level();
@@ -29,9 +30,16 @@ Aim aim_for(Tree::Intent intent) {
   return intent == Tree::Intent::lookup ? Aim::lookup : Aim::lock;
 }
 
-// What the header's lock may be traded for. Nothing if it is to be pinned.
-std::optional<KeyPrint> absence_to_trade(Tree::Intent intent, Serial bucket, Key key) {
-  return intent == Tree::Intent::place ? std::nullopt : std::optional(print_of(bucket, key));
+// The buckets of the first few keys that are in the leaf. No two are the same.
+SmallVector<ObjectId, most_located> buckets_in(const Leaf& leaf, PageId root,
+                                               std::span<const Key> keys) {
+  SmallVector<ObjectId, most_located> ids;
+  for (const Key key : keys.first(std::min(keys.size(), most_located))) {
+    const ObjectId id = object_id(leaf.page, Bucket::serial_for(root, key));
+    if (!leaf.bounds.covers(key) || std::ranges::count(ids, id) > 0) break;
+    ids.push_back(id);
+  }
+  return ids;
 }
 
 }  // namespace
@@ -209,22 +217,28 @@ void Tree::prefetch(std::span<const Key> keys) const {
 std::vector<Key> Tree::prefetch_as_hinted(std::span<const Key> keys) const {
   std::vector<std::pair<ObjectId, Key>> buckets;
   std::vector<ObjectId> ids;
+  buckets.reserve(keys.size());
+  ids.reserve(2 * keys.size());
   for (Seeking seeking(*work_, root_, keys); const Key key : keys) {
     if (const auto page = descend(key, &Work::peek)) {
       buckets.emplace_back(noted_bucket(*page, Bucket::serial_for(root_, key), key), key);
-      ids.insert(ids.end(), {object_id(*page, header_serial), buckets.back().first});
+      if (ids.empty() || page_of(ids.back()) != page)
+        ids.push_back(object_id(*page, header_serial));
+      ids.push_back(buckets.back().first);
     }
     seeking.advance();
   }
-  std::ranges::sort(ids);
   work_->prefetch(std::exchange(ids, {}));
 
   // Only a leaf's header says whether its donor, or another leaf, may have the key instead.
   std::vector<Key> moved;
+  std::optional<Leaf> leaf;
   for (const auto& [bucket, key] : buckets) {
-    if (work_->find(bucket)) continue;
     const PageId page = page_of(bucket);
-    const auto leaf = Leaf::parse(page, work_->find(object_id(page, header_serial)));
+    const bool is_settled =
+        leaf && leaf->page == page && leaf->donor == 0 && leaf->bounds.covers(key);
+    if (is_settled || work_->find(bucket)) continue;
+    leaf = Leaf::parse(page, work_->find(object_id(page, header_serial)));
     if (!leaf || !leaf->bounds.covers(key)) {
       if (descend(key, &Work::peek) == page) std::ignore = descend(key, &Work::peek_anew);
       moved.push_back(key);
@@ -236,41 +250,72 @@ std::vector<Key> Tree::prefetch_as_hinted(std::span<const Key> keys) const {
   return moved;
 }
 
+Tree::Spot Tree::look_in(PageId page, Serial serial, Key key) const {
+  noted_bucket(page, serial, key);
+  const Bucket bucket(*work_, page, serial);
+  return {bucket, bucket.find(key)};
+}
+
+void Tree::lock_both(PageId page, Serial serial, Key key) const {
+  work_->prefetch(std::array{object_id(page, header_serial), noted_bucket(page, serial, key)});
+}
+
 Tree::Spot Tree::locate(Key key, Intent intent) const {
-  const bool likely_absent = intent != Intent::lookup;
   const Seeking seeking(*work_, root_, {&key, 1}, aim_for(intent));
   const Serial serial = Bucket::serial_for(root_, key);
-  const auto look_in = [&](PageId page) {
-    noted_bucket(page, serial, key);
-    const Bucket bucket(*work_, page, serial);
-    return Spot{bucket, bucket.find(key)};
-  };
-  const auto lock_both = [&](PageId page) {
-    work_->prefetch(std::array{object_id(page, header_serial), noted_bucket(page, serial, key)});
-  };
   for (;;) {
     auto hint = work_->fingers().leaf_for(root_, key);
+    if (hint && work_->fingers().note_return(root_)) work_->warm(*hint);
     if (!hint) hint = lock_remotely(key);
     if (!hint) hint = descend(key, &Work::peek);
     if (hint) {
-      if (likely_absent) lock_both(*hint);
-      if (const Spot spot = look_in(*hint); spot.value) return spot;
+      if (intent != Intent::lookup) lock_both(*hint, serial, key);
+      if (const Spot spot = look_in(*hint, serial, key); spot.value) return spot;
     }
-    const Leaf found = leaf(key, hint, [&](PageId page) {
-      if (page != hint) lock_both(page);
-      return work_->find(object_id(page, header_serial));
-    });
-    Spot spot = look_in(found.page);
-    if (spot.value) return spot;
-    if (found.donor != 0) {
-      if (const Spot left = look_in(found.donor); left.value) return left;
-      spot.draining = true;
-    }
-    const client::HeaderLock header =
-        work_->note_absence(found.page, root_, absence_to_trade(intent, serial, key));
-    spot.pinned = header == client::HeaderLock::pinned;
-    if (header != client::HeaderLock::traded) return spot;
+    Spots spots;
+    locate_by_header({&key, 1}, hint, intent, spots);
+    if (!spots.empty()) return spots.front();
   }
+}
+
+void Tree::locate_some(std::span<const Key> keys, Intent intent, Spots& spots) const {
+  spots.clear();
+  if (keys.size() > 1) {
+    const Seeking seeking(*work_, root_, keys.first(1), aim_for(intent));
+    locate_by_header(keys, descend(keys.front(), &Work::peek), intent, spots);
+  }
+  if (spots.empty()) spots.push_back(locate(keys.front(), intent));
+}
+
+void Tree::locate_by_header(std::span<const Key> keys, std::optional<PageId> hint, Intent intent,
+                            Spots& spots) const {
+  const Leaf found = leaf(keys.front(), hint, [&](PageId page) {
+    if (page != hint) lock_both(page, Bucket::serial_for(root_, keys.front()), keys.front());
+    return work_->find(object_id(page, header_serial));
+  });
+  const auto ids = buckets_in(found, root_, keys);
+  if (found.page != hint && ids.size() > 1) work_->prefetch({ids.data(), ids.size()});
+  SmallVector<std::optional<Object>, most_located> stored(ids.size());
+  if (found.page != hint) noted_bucket(found.page, serial_of(ids.front()), keys.front());
+  work_->find_prefetched({ids.data(), ids.size()}, {stored.data(), stored.size()});
+
+  SmallVector<KeyPrint, most_located> absent;
+  for (std::size_t i = 0; i < ids.size(); ++i) {
+    const Bucket bucket(ids[i], stored[i]);
+    Spot& spot = spots.emplace_back(Spot{bucket, bucket.find(keys[i]), found.donor != 0});
+    if (!spot.value && found.donor != 0) {
+      if (const Spot left = look_in(found.donor, serial_of(ids[i]), keys[i]); left.value) {
+        spot = left;
+      }
+    }
+    if (!spot.value) absent.push_back(print_of(serial_of(ids[i]), keys[i]));
+  }
+  if (absent.empty()) return;
+  // The header's lock may be traded for these keys, unless they are about to be placed.
+  const client::HeaderLock header = work_->note_absences(
+      found.page, root_, {absent.data(), intent == Intent::place ? 0 : absent.size()});
+  for (Spot& spot : spots) spot.pinned = header == client::HeaderLock::pinned;
+  if (header == client::HeaderLock::traded) spots.clear();
 }
 
 Tree::WholeLeaf Tree::whole_leaf(Key key, std::optional<PageId> hint, Pages* read) const {

@@ -64,6 +64,10 @@ class Tree {
   // Locks the key, present or absent.
   [[nodiscard]] Spot locate(Key key, Intent intent = Intent::lookup) const;
   [[nodiscard]] std::optional<Value> find(Key key) const { return locate(key).value; }
+  // Likewise for ascending keys that have been prefetched: the first, and as many more as cost
+  // little beside it. A change at one of these spots leaves the others good, unless it is a split.
+  using Spots = SmallVector<Spot, 4>;
+  void locate_some(std::span<const Key> keys, Intent intent, Spots& spots) const;
   // Fetches what locate() will read for each key, in a round trip or two for about a thousand. An
   // update locks it.
   void prefetch(std::span<const Key> keys) const;
@@ -94,6 +98,12 @@ class Tree {
   [[nodiscard]] std::optional<PageId> busy_node(Key key) const;
   // If there is one, has the server find the likely leaf, and lock what locate() will read there.
   [[nodiscard]] std::optional<PageId> lock_remotely(Key key) const;
+  [[nodiscard]] Spot look_in(PageId page, Serial serial, Key key) const;
+  void lock_both(PageId page, Serial serial, Key key) const;
+  // Locks the header of the first key's leaf, and gives the spots of the first few keys. It gives
+  // none if that lock was traded meanwhile.
+  void locate_by_header(std::span<const Key> keys, std::optional<PageId> hint, Intent intent,
+                        Spots& spots) const;
   template <class HeaderOf>
   [[nodiscard]] Leaf leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const;
   // Gives the keys whose hints proved to be out of date, and have been renewed.

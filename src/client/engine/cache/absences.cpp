@@ -2,14 +2,14 @@
 
 namespace strake::client {
 
-HeaderLock Absences::note(PageId leaf, PageId root, std::optional<tree::KeyPrint> key) {
+HeaderLock Absences::note(PageId leaf, PageId root, std::span<const tree::KeyPrint> keys) {
   if (!allowed_) return HeaderLock::pinned;
   Leaf& noted = leaves_[leaf];
   if (noted.header == HeaderLock::traded) return std::exchange(noted.header, HeaderLock::tradable);
-  if (!key || keys_ >= most_keys) noted.header = HeaderLock::pinned;
-  if (key && noted.header == HeaderLock::tradable) {
+  if (keys.empty() || keys_ + keys.size() > most_keys) noted.header = HeaderLock::pinned;
+  if (noted.header == HeaderLock::tradable) {
     noted.root = root;
-    keys_ += noted.keys.insert(*key).second ? 1 : 0;
+    for (const tree::KeyPrint key : keys) keys_ += noted.keys.insert(key).second ? 1 : 0;
   }
   return noted.header;
 }

@@ -21,8 +21,8 @@ class Absences {
 
   // Until this is called, every header is pinned.
   void allow_trades() { allowed_ = true; }
-  // With no key, it pins the header.
-  [[nodiscard]] HeaderLock note(PageId leaf, PageId root, std::optional<tree::KeyPrint> key);
+  // With no keys, it pins the header.
+  [[nodiscard]] HeaderLock note(PageId leaf, PageId root, std::span<const tree::KeyPrint> keys);
   [[nodiscard]] bool has_any_in(PageId leaf) const { return leaves_.contains(leaf); }
   [[nodiscard]] bool is_pinned(PageId leaf) const {
     const Leaf* noted = find_in(leaves_, leaf);

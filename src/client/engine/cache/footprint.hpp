@@ -12,7 +12,8 @@ namespace strake::client {
 class WriteSet;
 
 // What an open transaction has used, and what the server knows of that. The client's mutex guards
-// it, except that a view's own thread may look into `seen` without: no other thread changes that.
+// it, except that its own thread may use `seen` and each hold's `part` without: no other thread
+// changes those.
 struct Footprint {
   // An update transaction's hold on one page.
   struct Hold {

@@ -38,7 +38,8 @@ Reader::Reader(Client& client, Participant& participant, SerialOrders& orders)
 std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   const Part* seen = is_view_ ? part_of(page_of(id)) : nullptr;
   if (seen == nullptr || !seen->has(serial_of(id)) || !seen->image.whole()) {
-    return find_with_mutex(id, for_update);
+    Lock lock = participant_.lock();
+    return find(lock, id, for_update);
   }
   viewed_id_ = page_of(id);
   viewed_ = seen;
@@ -47,9 +48,8 @@ std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   return find_in_page(seen->image, serial_of(id));
 }
 
-std::optional<Object> Reader::find_with_mutex(ObjectId id, bool for_update) {
+std::optional<Object> Reader::find(Lock& lock, ObjectId id, bool for_update) {
   const Serial serial = serial_of(id);
-  Lock lock = participant_.lock();
   for (bool fetched = false;; fetched = true, for_update = false) {
     participant_.raise_failure();
     note_want({&id, 1});
@@ -187,6 +187,13 @@ void Reader::replace(PageId page, std::optional<Part>& part, Part newer, const O
 std::optional<Object> Reader::peek(ObjectId id, bool anew) {
   const PageId page = page_of(id);
   if (is_view_) return find(id);
+  const auto lend = [&](const Part& part) {
+    part.lent = true;
+    part.used.add(serial_of(id));
+    return part.image.find(serial_of(id));
+  };
+  const Part* held = anew ? nullptr : held_part(page);
+  if (held != nullptr && held->has_sound(serial_of(id))) return lend(*held);
   Lock lock = participant_.lock();
   participant_.raise_failure();
   if (footprint_.locking) {
@@ -206,12 +213,7 @@ std::optional<Object> Reader::peek(ObjectId id, bool anew) {
       const protocol::PageRequest whole{page};
       fetch_and_keep(lock, {&whole, 1}, {.seeks = seeks()});
     }
-    if (footprint_.locking) {
-      const Part& part = footprint_.holds.at(page).part.value();
-      part.lent = true;
-      part.used.add(serial_of(id));
-      return part.image.find(serial_of(id));
-    }
+    if (footprint_.locking) return lend(footprint_.holds.at(page).part.value());
   }
   lock.unlock();
   return find(id);
@@ -316,17 +318,24 @@ bool Reader::warm_objects(std::span<const ObjectId> ids) {
     stubs |= part->image.has_stubs() || (part->lent && !std::ranges::all_of(run, has));
     if (run.data() - ids.data() >= most_warmed) return;
     for (const ObjectId id : run) {
-      if (const auto object = find_in_page(part->image, serial_of(id))) warm(object->bytes);
+      if (const auto object = find_in_page(part->image, serial_of(id))) strake::warm(object->bytes);
     }
   });
   return stubs;
 }
 
+void Reader::warm(PageId page) const {
+  const Part* part = is_view_ ? part_of(page) : held_part(page);
+  if (part != nullptr) strake::warm(part->image.encoded().bytes(), 2 * limits::page);
+}
+
+const Part* Reader::held_part(PageId page) const {
+  const Footprint::Hold* hold = find_in(footprint_.holds, page);
+  return hold != nullptr && hold->part ? &*hold->part : nullptr;
+}
+
 const Part* Reader::part_of(PageId page) const {
-  if (footprint_.locking) {
-    const Footprint::Hold* hold = find_in(footprint_.holds, page);
-    return hold != nullptr && hold->part ? &*hold->part : nullptr;
-  }
+  if (footprint_.locking) return held_part(page);
   const auto* seen = find_in(footprint_.seen, page);
   return seen != nullptr && *seen ? &**seen : nullptr;
 }
@@ -422,8 +431,8 @@ bool Reader::has_locked(ObjectId id) {
 }
 
 std::size_t Reader::known_size(PageId page) {
-  const Footprint::Hold* hold = find_in(footprint_.holds, page);
-  if (hold != nullptr && hold->part) return hold->part->page_size;
+  if (const Part* held = held_part(page)) return held->page_size;
+  const Lock lock = participant_.lock();
   const PageCache::Copy* copy = client_.cache_.find(page);
   return copy != nullptr ? copy->page_size : 0;
 }

@@ -27,11 +27,16 @@ class Reader {
     return find_in_page(viewed_->image, serial_of(id));
   }
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id) { return find_slowly(id, true); }
+  // Likewise, for a caller that has the mutex.
+  [[nodiscard]] std::optional<Object> find(Client::Lock& lock, ObjectId id, bool for_update = false)
+      STRAKE_REQUIRES(client_mutex);
   // In an update, takes no lock and may give an old version. With `anew`, that is no older than
   // anything that the update has read.
   [[nodiscard]] std::optional<Object> peek(ObjectId id, bool anew = false);
   // Says whether any of the objects may be a stub. Their pages are likely to hold `page_bytes`.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes);
+  // Starts bringing what it has of a page into the processor's cache, for many reads in no order.
+  void warm(PageId page) const;
   // Locks what it names, and brings that up to date.
   void refresh(Client::Lock& lock, const Reservation& reservation) STRAKE_REQUIRES(client_mutex);
   // Fetches the objects and what they refer to, without locks.
@@ -56,7 +61,7 @@ class Reader {
   // For the writing half: the object as the transaction has locked it.
   [[nodiscard]] std::optional<Object> locked(ObjectId id) const;
   [[nodiscard]] bool has_locked(ObjectId id);
-  [[nodiscard]] std::size_t known_size(PageId page) STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] std::size_t known_size(PageId page);
   // For pages that have been streamed.
   void keep_if_room(std::span<const protocol::PageReply> pages) STRAKE_REQUIRES(client_mutex);
 
@@ -95,9 +100,10 @@ class Reader {
   }
 
   [[nodiscard]] std::optional<Object> find_slowly(ObjectId id, bool for_update);
-  [[nodiscard]] std::optional<Object> find_with_mutex(ObjectId id, bool for_update);
   // A part from which an update may read the object, which it thereby locks. Null if there is none.
   [[nodiscard]] const Part* hold_object(ObjectId id) STRAKE_REQUIRES(client_mutex);
+  // What an update last took of the page. Only its own thread changes that, so it needs no mutex.
+  [[nodiscard]] const Part* held_part(PageId page) const;
   // What the transaction last took of the page.
   [[nodiscard]] const Part* part_of(PageId page) const;
   [[nodiscard]] std::optional<Page> whole_page(PageId page) STRAKE_REQUIRES(client_mutex);

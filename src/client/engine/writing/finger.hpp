@@ -15,6 +15,11 @@ class Fingers {
     if (finger == fingers_.end() || !tree::Bounds{finger->low, finger->high}.covers(key)) return {};
     return finger->leaf;
   }
+  // Says whether the transaction has just come to the tree's leaf for a second key. It then counts
+  // on more.
+  [[nodiscard]] bool note_return(PageId root) {
+    return ++std::ranges::find(fingers_, root, &Finger::root)->returns == 1;
+  }
   void set(PageId root, PageId leaf, const tree::Bounds& bounds) {
     auto finger = std::ranges::find(fingers_, root, &Finger::root);
     if (finger == fingers_.end()) {
@@ -25,6 +30,7 @@ class Fingers {
     finger->low = bounds.low;
     finger->high = bounds.high;
     finger->leaf = leaf;
+    finger->returns = 0;
     finger->root = root;
   }
   void lift() { fingers_.clear(); }
@@ -35,6 +41,7 @@ class Fingers {
   struct Finger {
     PageId root = 0;
     PageId leaf = 0;
+    std::size_t returns = 0;
     std::string low;
     std::string high;
   };

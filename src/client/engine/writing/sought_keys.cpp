@@ -2,11 +2,29 @@
 
 namespace strake::client {
 
+void SoughtKeys::make_room() {
+  constexpr std::size_t few = 8;
+  constexpr std::size_t usual = 256;
+  constexpr std::size_t many_bytes = 4 * limits::mib;
+  if (keys_.size() + (notes_.size() * sizeof(Note)) >= many_bytes) {
+    HashSet<ObjectId> noted(notes_.size());
+    SoughtKeys first;
+    first.notes_.reserve(notes_.size());
+    for (const auto& [id, offset, length, root] : notes_) {
+      if (noted.insert(id).second) first.note(id, root, tree::Key(keys_).substr(offset, length));
+    }
+    *this = std::move(first);
+  }
+  notes_.reserve(notes_.empty() ? few : std::max(usual, 2 * notes_.size()));
+  keys_.reserve(keys_.size() * notes_.capacity() / std::max(notes_.size(), few));
+}
+
 std::optional<SoughtKeys::Sought> SoughtKeys::find(ObjectId id) const {
   enum Match : std::uint8_t { bucket, page, root, none };
   const Note* best = nullptr;
   std::pair<Match, std::size_t> best_rank{none, 0};
-  for (const auto& [noted, note] : notes_) {
+  for (const Note& note : notes_) {
+    const ObjectId noted = note.id;
     Match match = note.root == page_of(id) ? root : none;
     if (page_of(noted) == page_of(id)) match = page;
     // A split may have taken the key to another page.

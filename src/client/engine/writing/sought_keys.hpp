@@ -1,5 +1,6 @@
 #pragma once
 #include <string>
+#include <vector>
 
 #include "base/containers.hpp"
 #include "model/branch.hpp"
@@ -17,10 +18,9 @@ class SoughtKeys {
   };
 
   void note(ObjectId bucket, PageId root, tree::Key key) {
-    if (notes_.size() == few) notes_.reserve(16 * few);
-    const Note note{keys_.size(), static_cast<std::uint32_t>(key.size()), root};
+    if (notes_.size() == notes_.capacity()) make_room();
+    notes_.push_back({bucket, keys_.size(), static_cast<std::uint32_t>(key.size()), root});
     keys_ += key;
-    if (!notes_.try_emplace(bucket, note).second) keys_.resize(note.offset);
   }
   // The key is empty if there was none.
   void note_near(PageId page, PageId root, tree::Key key) {
@@ -31,15 +31,17 @@ class SoughtKeys {
   [[nodiscard]] std::optional<Sought> find(ObjectId id) const;
 
  private:
-  static constexpr std::size_t few = 8;
-
   struct Note {
+    ObjectId id{};
     std::size_t offset = 0;  // In `keys_`.
     std::uint32_t length = 0;
     PageId root = 0;
   };
 
-  HashMap<ObjectId, Note> notes_;
+  // Once there are many notes, this keeps only each object's first.
+  void make_room();
+
+  std::vector<Note> notes_;
   std::string keys_;
 };
 

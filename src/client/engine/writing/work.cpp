@@ -17,6 +17,7 @@ using protocol::Cause;
 constexpr std::size_t load_limit = limits::page * 9 / 10;
 constexpr std::size_t near_limit = limits::page * 3 / 2;
 constexpr std::size_t most_adopted_pages = 16384;
+constexpr std::size_t usual_writes = 128;
 constexpr std::size_t most_remote_descents = 8;
 
 protocol::Begin introduce(const Inheritance& inherited, Time now) {
@@ -72,6 +73,18 @@ std::optional<Object> Work::find_in_update(ObjectId id) {
   return std::erase(contested_, id) > 0 ? reader_.find_for_update(id) : reader_.find(id);
 }
 
+void Work::find_prefetched(std::span<const ObjectId> ids, std::span<std::optional<Object>> found) {
+  if (is_view() || ids.size() == 1 || !contested_.empty()) {
+    std::ranges::transform(ids, found.begin(), [this](ObjectId id) { return find(id); });
+    return;
+  }
+  Lock lock = participant_.lock();
+  std::ranges::transform(ids, found.begin(), [&](ObjectId id) STRAKE_REQUIRES(client_mutex) {
+    const auto* write = writes_.find(id);
+    return write != nullptr ? lend(*write) : reader_.find(lock, id);
+  });
+}
+
 std::optional<Object> Work::find_for_update(ObjectId id) {
   if (to_reserve_) take_reservation();
   if (const auto* write = writes_.find(id))
@@ -91,7 +104,7 @@ std::optional<Object> Work::peek_anew(ObjectId id) {
 }
 
 std::optional<Object> Work::lend(const WriteSet::Write& write) {
-  if (write.kind && write.lent_after != releases_) {
+  if (write.kind && !write.in_arena && write.lent_after != releases_) {
     lent_.push_back(write.bytes);
     write.lent_after = releases_;
   }
@@ -174,7 +187,7 @@ void Work::release() {
 
 void Work::put(ObjectId id, Kind kind, Bytes bytes) {
   check(bytes.size() <= limits::stored_object, "larger objects are stored in chunks");
-  write(page_of(id), {serial_of(id), kind, Buffer::copy(bytes)});
+  write(page_of(id), writes_.whole(serial_of(id), kind, bytes));
 }
 
 void Work::erase(ObjectId id) { write(page_of(id), {serial_of(id)}); }
@@ -197,8 +210,10 @@ void Work::write(PageId page, WriteSet::Write write) {
   const bool first = writes_.set(page, std::move(write), committed);
   participant_.footprint().wrote = has_written_ = true;
   if (!first || !committed) return;
-  rewritten_.push_back(id);
-  participant_.footprint().undisclosed_writes.push_back(id);
+  for (auto* ids : {&rewritten_, &participant_.footprint().undisclosed_writes}) {
+    if (ids->empty()) ids->reserve(usual_writes);
+    ids->push_back(id);
+  }
   participant_.note_news();
 }
 
@@ -215,13 +230,13 @@ void Work::intend_to_write() {
   participant_.footprint().wrote = true;
 }
 
-HeaderLock Work::note_absence(PageId leaf, PageId root, std::optional<tree::KeyPrint> key) {
+HeaderLock Work::note_absences(PageId leaf, PageId root, std::span<const tree::KeyPrint> keys) {
   if (is_view() || writes_.covers(leaf)) return HeaderLock::pinned;
   const Lock lock = participant_.lock();
   Footprint& footprint = participant_.footprint();
   const Footprint::Hold* hold = find_in(footprint.holds, leaf);
-  return footprint.absences.note(leaf, root,
-                                 hold != nullptr && hold->locked.is_all() ? std::nullopt : key);
+  if (hold != nullptr && hold->locked.is_all()) keys = {};
+  return footprint.absences.note(leaf, root, keys);
 }
 
 bool Work::may_trade(PageId leaf) {
@@ -238,7 +253,6 @@ void Work::check_writable() {
 }
 
 std::size_t Work::page_size(PageId page) {
-  const Lock lock = participant_.lock();
   return std::max<std::ptrdiff_t>(
       static_cast<std::ptrdiff_t>(reader_.known_size(page)) + writes_.growth(page), 0);
 }

@@ -40,6 +40,8 @@ class Work {
     return writes_.empty() && contested_.empty() && !to_reserve_ ? reader_.find(id)
                                                                  : find_in_update(id);
   }
+  // As find() for each of several internal objects, which have been prefetched.
+  void find_prefetched(std::span<const ObjectId> ids, std::span<std::optional<Object>> found);
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id);
   // Call as the program is given the object's bytes, or some of them.
   void note_read(ObjectId id, const Object& stored) {
@@ -55,11 +57,12 @@ class Work {
   [[nodiscard]] bool has_locked(ObjectId id) {
     return writes_.find(id) != nullptr || reader_.has_locked(id);
   }
-  // Call once a leaf's header and buckets have shown a key to be absent, as Absences::note() says.
-  [[nodiscard]] HeaderLock note_absence(PageId leaf, PageId root,
-                                        std::optional<tree::KeyPrint> key);
+  // Call once a leaf's header and buckets have shown keys to be absent, as Absences::note() says.
+  [[nodiscard]] HeaderLock note_absences(PageId leaf, PageId root,
+                                         std::span<const tree::KeyPrint> keys);
   // For a leaf whose header it has locked: whether it would let a split have that.
   [[nodiscard]] bool may_trade(PageId leaf);
+  void warm(PageId page) const { reader_.warm(page); }  // As in Reader.
   // Says whether any of the objects may be a stub.
   bool prefetch(std::span<const ObjectId> ids, std::size_t page_bytes = limits::page);
   // These two are as in Reader.

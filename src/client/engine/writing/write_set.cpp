@@ -6,12 +6,15 @@
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
+#include "base/check.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
 namespace {
 
 const WriteSet::Write absent;
+// A transaction that writes more objects than this is likely to write many.
+constexpr std::size_t few_writes = 4;
 
 std::ptrdiff_t footprint(const std::optional<Object>& object) {
   return object ? static_cast<std::ptrdiff_t>(Page::footprint(object->bytes.size())) : 0;
@@ -60,6 +63,11 @@ class WriteSet::Room : public std::enable_shared_from_this<Room> {
   std::vector<Version> versions_;  // Shortest first.
 };
 
+auto WriteSet::writes_on(const PageWrites& page) const {
+  return std::views::transform(
+      page.entries, [this](const Entry& entry) -> const Write& { return writes_[entry.index]; });
+}
+
 bool WriteSet::covers(PageId page) const {
   const PageWrites* found = may_cover_ ? find_in(pages_, page) : nullptr;
   return found != nullptr && (found->is_private || found->cleared);
@@ -72,9 +80,21 @@ const WriteSet::Write* WriteSet::find(ObjectId id) const {
   }
   const PageWrites* page = find_in(pages_, page_of(id));
   if (page == nullptr) return nullptr;
-  const auto write = std::ranges::lower_bound(page->writes, serial_of(id), {}, &Write::serial);
-  if (write != page->writes.end() && write->serial == serial_of(id)) return &*write;
+  const auto* entry = std::ranges::lower_bound(page->entries, serial_of(id), {}, &Entry::serial);
+  if (entry != page->entries.end() && entry->serial == serial_of(id)) return &writes_[entry->index];
   return page->is_private || page->cleared ? &absent : nullptr;
+}
+
+WriteSet::Write WriteSet::whole(Serial serial, Kind kind, Bytes bytes) {
+  // What is rewritten or rolled back stays in the arena, so that may hold only so much of it.
+  constexpr std::size_t most_wasted = 64 * limits::kib;
+  if (bytes.size() > WriteArena::largest || arena_.size() > redo_bytes_ + most_wasted) {
+    return {serial, kind, Buffer::copy(bytes)};
+  }
+  return {.serial = serial,
+          .kind = kind,
+          .bytes = Buffer::borrow(arena_.copy(bytes)),
+          .in_arena = true};
 }
 
 WriteSet::Write WriteSet::patched(ObjectId id, std::size_t old_size, Bytes now, std::size_t from,
@@ -108,7 +128,7 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
       redo_bytes_ + logged_size(write) - (earlier != nullptr ? logged_size(*earlier) : 0);
   check_limit(total);
   tell_baselines(object_id(page, write.serial), earlier);
-  auto& [writes, growth, is_private, cleared, emptied] = pages_[page];
+  auto& [entries, growth, is_private, cleared, emptied] = pages_[page];
   undo_.push_back(
       {object_id(page, write.serial), growth, std::exchange(redo_bytes_, total), cleared, emptied});
   if (write.adds) {
@@ -117,13 +137,16 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
     growth += footprint(write.object()) -
               footprint(earlier != nullptr && !earlier->adds ? earlier->object() : committed);
   }
-  const auto place = std::ranges::lower_bound(writes, write.serial, {}, &Write::serial);
   if (earlier != nullptr) {
-    undo_.back().earlier = std::exchange(*place, std::move(write));
-  } else {
-    writes.insert(place, std::move(write));
+    undo_.back().earlier = std::exchange(writes_[earlier - writes_.data()], std::move(write));
+    return false;
   }
-  return earlier == nullptr;
+  if (writes_.size() == few_writes) writes_.reserve(16 * few_writes);
+  const Entry entry{write.serial, static_cast<std::uint32_t>(writes_.size())};
+  writes_.push_back(std::move(write));
+  auto* const place = std::ranges::lower_bound(entries, entry.serial, {}, &Entry::serial);
+  entries.replace(place, place, {&entry, 1});
+  return true;
 }
 
 bool WriteSet::exempt(std::size_t bytes) {
@@ -148,7 +171,7 @@ void WriteSet::check_limit(std::size_t total) const {
 void WriteSet::note_emptied(PageId page) {
   PageWrites& changes = pages_.at(page);
   // With fewer, `record_overhead` would not cover the clear.
-  changes.emptied = !changes.is_private && changes.writes.size() >= 2;
+  changes.emptied = !changes.is_private && changes.entries.size() >= 2;
 }
 
 void WriteSet::tell_baselines(ObjectId id, const Write* replaced) {
@@ -160,19 +183,22 @@ void WriteSet::roll_back(Mark mark) {
   set_aside_ = mark.set_aside;
   for (; undo_.size() > mark.writes; undo_.pop_back()) {
     Undo& undo = undo_.back();
-    auto& [writes, growth, is_private, cleared, emptied] = pages_.at(page_of(undo.id));
-    const auto place = std::ranges::lower_bound(writes, serial_of(undo.id), {}, &Write::serial);
-    tell_baselines(undo.id, &*place);
+    auto& [entries, growth, is_private, cleared, emptied] = pages_.at(page_of(undo.id));
+    auto* const entry = std::ranges::lower_bound(entries, serial_of(undo.id), {}, &Entry::serial);
+    Write& write = writes_[entry->index];
+    tell_baselines(undo.id, &write);
     if (undo.earlier) {
-      *place = std::move(*undo.earlier);
+      write = std::move(*undo.earlier);
     } else {
-      writes.erase(place);
+      check(&write == &writes_.back(), "first writes are undone in reverse order");
+      writes_.pop_back();
+      entries.replace(entry, entry + 1, {});
     }
     growth = undo.growth;
     cleared = undo.cleared;
     emptied = undo.emptied;
     redo_bytes_ = undo.redo_bytes;
-    if (writes.empty() && !is_private) pages_.erase(page_of(undo.id));
+    if (entries.empty() && !is_private) pages_.erase(page_of(undo.id));
   }
 }
 
@@ -187,7 +213,7 @@ Page WriteSet::overlay(PageId page, Page committed) const {
   if (found == nullptr && !changed) return committed;
   std::vector<const Write*> writes;
   if (found != nullptr) {
-    for (const Write& write : found->writes) {
+    for (const Write& write : writes_on(*found)) {
       if (!changed || replaced_.at(*reading_at_, object_id(page, write.serial)) == nullptr) {
         writes.push_back(&write);
       }
@@ -225,7 +251,7 @@ Page WriteSet::overlay(PageId page, Page committed) const {
 std::optional<ObjectId> WriteSet::missed_add(PageId page, const Page& committed) const {
   const PageWrites* found = find_in(pages_, page);
   if (found == nullptr) return std::nullopt;
-  for (const Write& write : found->writes) {
+  for (const Write& write : writes_on(*found)) {
     if (write.adds && !Adds(write.bytes.bytes()).fit(committed.find(write.serial))) {
       return object_id(page, write.serial);
     }
@@ -242,7 +268,7 @@ std::vector<PageId> WriteSet::pages() const {
 }
 
 void WriteSet::list_written(PageId page, std::vector<ObjectId>& ids) const {
-  for (const Write& write : pages_.at(page).writes) ids.push_back(object_id(page, write.serial));
+  for (const Entry entry : pages_.at(page).entries) ids.push_back(object_id(page, entry.serial));
 }
 
 std::vector<Redo> WriteSet::redo() const {
@@ -257,7 +283,7 @@ std::vector<Redo> WriteSet::redo() const {
     }
     if (builder.size() == 0) builder.reserve(std::min(left, limits::redo_part + limits::page));
     if (changes.cleared || changes.emptied) builder.clear(page);
-    for (const Write& write : changes.writes) {
+    for (const Write& write : writes_on(changes)) {
       const ObjectId id = object_id(page, write.serial);
       if (write.offset) {
         builder.patch(id, *write.offset, write.bytes.bytes(), write.extends);

@@ -3,7 +3,9 @@
 #include <vector>
 
 #include "base/containers.hpp"
+#include "base/flat_vector.hpp"
 #include "engine/writing/replacements.hpp"
+#include "engine/writing/write_arena.hpp"
 #include "model/redo.hpp"
 
 namespace strake::client {
@@ -25,7 +27,8 @@ class WriteSet {
     // Of a patch, whose bytes replace only part of the committed chunk, and may extend it.
     std::optional<std::uint32_t> offset{};
     bool extends = false;
-    bool adds = false;  // The bytes are Adds to the committed object.
+    bool adds = false;      // The bytes are Adds to the committed object.
+    bool in_arena = false;  // The bytes last as long as the WriteSet.
     // If it is set, `bytes` are its beginning. The rest is for appends, so that they copy nothing.
     std::shared_ptr<Room> room{};
     // How many releases had come before the bytes were last lent to the user.
@@ -44,6 +47,8 @@ class WriteSet {
   [[nodiscard]] bool may_cover() const { return may_cover_; }
 
   [[nodiscard]] const Write* find(ObjectId id) const;
+  // The write that gives an object a copy of `bytes`.
+  [[nodiscard]] Write whole(Serial serial, Kind kind, Bytes bytes);
   // The write that makes a chunk of `old_size` bytes `now`, which differs only from `from` to `to`.
   [[nodiscard]] Write patched(ObjectId id, std::size_t old_size, Bytes now, std::size_t from,
                               std::size_t to) const;
@@ -93,8 +98,13 @@ class WriteSet {
  private:
   friend class Baseline;
 
+  struct Entry {
+    Serial serial = 0;
+    std::uint32_t index = 0;  // In `writes_`.
+  };
+
   struct PageWrites {
-    std::vector<Write> writes;  // By serial.
+    FlatVector<Entry, 4> entries;  // By serial.
     std::ptrdiff_t growth = 0;
     bool is_private = false;
     bool cleared = false;
@@ -114,9 +124,12 @@ class WriteSet {
   using Replaced = Replacements<std::optional<Write>>;  // Nothing for the committed version.
   using Moment = Replaced::Moment;
 
+  [[nodiscard]] auto writes_on(const PageWrites& page) const;
   void check_limit(std::size_t total) const;
   void tell_baselines(ObjectId id, const Write* replaced);
 
+  WriteArena arena_;
+  std::vector<Write> writes_;  // In the order of their objects' first writes.
   HashMap<PageId, PageWrites> pages_;
   Replaced replaced_;
   std::optional<Moment> reading_at_;  // What find() and overlay() answer for, if not now.
