@@ -1,5 +1,6 @@
 #include "runtime/threads/workers.hpp"
 
+#include <semaphore.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -13,21 +14,23 @@
 #include "base/latch.hpp"
 #include "base/time.hpp"
 #include "net/threads.hpp"
+#include "runtime/threads/roster.hpp"
 
 namespace strake::server {
 namespace {
 
-// What a worker's epoll tells of, besides tasks.
+// What the epoll tells of, besides tasks.
 constexpr std::uint64_t doorbell_number = 0;
-constexpr std::uint64_t hang_ups_number = 1;
-constexpr std::uint64_t first_task_number = 2;
 
-// News that a worker has taken is hidden from the others, so it takes little at a time.
-constexpr std::size_t most_events = 4;
+constexpr std::size_t most_events = 64;
+// A worker looks for news, and sees to the tasks behind, after at most this many turns in front.
+constexpr std::size_t most_turns_in_a_round = 16;
 // For each unit of time that tasks behind get, those in front get up to this many.
 constexpr int front_weight = 4;
 
-// With this many tasks waiting behind, or news left over twice running, a worker is crowded.
+// The workers are crowded when none sleeps and this many tasks wait for each, in front or behind,
+// and for as long as this many wait in the backlog.
+constexpr std::size_t crowd_in_front = 4;
 constexpr std::size_t crowd = 8;
 
 // A task's state is its pending reasons, and these.
@@ -53,18 +56,26 @@ void add_to(const Descriptor& epoll, int descriptor, std::uint32_t events, std::
   }
 }
 
-struct WaitingTask {
-  std::shared_ptr<Task> task;
-  Time since;
-};
+// What one thread sleeps on while it does not watch the sockets. It may wake for no reason.
+class Semaphore {
+ public:
+  Semaphore() { sem_init(&semaphore_, 0, 0); }
+  Semaphore(const Semaphore&) = delete;
+  Semaphore& operator=(const Semaphore&) = delete;
+  ~Semaphore() { sem_destroy(&semaphore_); }
 
-// It has no task if none waits.
-WaitingTask pop_first(std::deque<WaitingTask>& line) {
-  if (line.empty()) return {};
-  WaitingTask first = std::move(line.front());
-  line.pop_front();
-  return first;
-}
+  void post() { sem_post(&semaphore_); }
+  void wait() { sem_wait(&semaphore_); }
+  void wait_for(Duration span) {
+    constexpr std::chrono::seconds second(1);
+    const Duration end = std::chrono::steady_clock::now().time_since_epoch() + span;
+    const timespec until{end / second, (end % second).count()};
+    sem_clockwait(&semaphore_, CLOCK_MONOTONIC, &until);
+  }
+
+ private:
+  sem_t semaphore_{};  // That of GCC 12's library spins and yields, and can miss a post.
+};
 
 }  // namespace
 
@@ -73,111 +84,70 @@ Descriptor own_descriptor(int number, const char* failure) {
   return Descriptor(number);
 }
 
-// The tasks whose work has yet to begin. All workers serve this one line: a busy worker finds news
-// before a sleeping one has woken, so it would hoard them in a line of its own (journal/84).
-class FreshWork {
- public:
-  void push(WaitingTask waiting) {
-    const Latched hold(latch_);
-    line_.push_back(std::move(waiting));
-    size_ = line_.size();
-  }
-
-  [[nodiscard]] WaitingTask pop() {
-    if (size_ == 0) return {};
-    const Latched hold(latch_);
-    WaitingTask first = pop_first(line_);
-    size_ = line_.size();
-    return first;
-  }
-
-  [[nodiscard]] std::size_t size() const { return size_; }
-
- private:
-  Latch latch_;
-  std::deque<WaitingTask> line_ STRAKE_GUARDED_BY(latch_);
-  std::atomic<std::size_t> size_ = 0;
-};
-
-// One thread, the tasks that it watches, and the order in which it gives them turns. A task may be
-// in line at both of its workers. Whichever comes to it first takes its reasons.
-class Worker {
+// The tasks, the lines in which they wait, and the order in which the workers give them turns.
+class Scheduler {
  public:
   enum class Place : std::uint8_t { front, behind, backlog };
 
-  Worker(FreshWork& backlog, SharedLatencies& waits, Alarm& alarm)
-      : backlog_(backlog), waits_(waits), alarm_(alarm) {
+  Scheduler(std::size_t workers, Alarm& alarm)
+      : alarm_(alarm), sleepers_(workers), roster_(workers) {
     add_to(epoll_, doorbell_.get(), EPOLLIN | EPOLLET, doorbell_number);
-    add_to(epoll_, hang_ups_.get(), EPOLLIN, hang_ups_number);
   }
 
   void add(const std::shared_ptr<Task>& task) {
     const Latched hold(latch_);
+    task->scheduler_ = this;
+    task->number_ = ++last_number_;
     tasks_[task->number_] = task;
+    task->state_ = 0;
   }
 
-  // The kernel tells a socket's workers in the order that they began to watch, until one was
-  // asleep.
   void watch(const Task& task) {
-    add_to(epoll_, task.descriptor_, EPOLLIN | EPOLLOUT | EPOLLET | EPOLLEXCLUSIVE, task.number_);
-    // An exclusive watch cannot ask for this.
-    if (task.home_ == this) add_to(hang_ups_, task.descriptor_, EPOLLRDHUP | EPOLLET, task.number_);
+    add_to(epoll_, task.descriptor_, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, task.number_);
   }
 
   void remove(Task& task) {
     const auto kept = task.shared_from_this();  // It is not destroyed under the latch.
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, task.descriptor_, nullptr);
-    if (task.home_ == this) epoll_ctl(hang_ups_.get(), EPOLL_CTL_DEL, task.descriptor_, nullptr);
     const Latched hold(latch_);
     tasks_.erase(task.number_);
   }
 
-  // Puts the task in line where it will have its turn soonest. If both of its workers are busy,
-  // either may be for long.
-  static void line_up(Task& task, Place place) {
-    if (&task == running_here) return on_this_thread->post(task, place);
-    if (task.home_->asleep_) return task.home_->post(task, place);
-    const bool both = !task.deputy_->asleep_ && task.deputy_ != task.home_;
-    task.deputy_->post(task, place);
-    if (both) task.home_->post(task, place);
+  void line_up(Task& task, Place place) {
+    WaitingTask waiting{task.shared_from_this(), LeaseClock::now()};
+    const Time now = waiting.since;
+    Roster::Call call;
+    {
+      const Latched hold(latch_);
+      line(place).push_back(std::move(waiting));
+      // A task cannot have another turn until this one has ended, and then its worker is free.
+      if (&task != running_here) call = call_for_help(now);
+    }
+    wake(call);
   }
 
-  void post(Task& task, Place place) {
-    latch_.lock();
-    line(place).push_back({task.shared_from_this(), LeaseClock::now()});
-    const bool was_asleep = asleep_.exchange(false);
-    latch_.unlock();
-    if (was_asleep) ring();
+  [[nodiscard]] static bool is_crowded() { return crowded_here; }
+
+  [[nodiscard]] Latencies waits() {
+    const Latched hold(latch_);
+    return waits_;
   }
 
-  // Says whether it was asleep.
-  bool rouse() {
-    if (!asleep_) return false;
-    latch_.lock();
-    const bool was_asleep = asleep_.exchange(false);
-    latch_.unlock();
-    if (was_asleep) ring();
-    return was_asleep;
-  }
-
-  [[nodiscard]] static bool is_crowded() { return on_this_thread->crowded_; }
-
-  // The thread's life.
-  void serve() {
-    on_this_thread = this;
+  // A thread's life.
+  void serve(std::size_t number) {
+    Worker worker{.number = number};
     Duration owed{};  // To the tasks behind. Less than nothing if they have had more than that.
-    while (const std::optional<std::size_t> in_front = take_news()) {
-      const Time began = last_look_;
-      for (std::size_t turns = 0; turns < *in_front && give_turn(Place::front);) ++turns;
-      Time now = LeaseClock::now();
-      owed = *in_front == 0 ? Duration(1) : owed + (now - began) / front_weight;
+    while (const std::optional<std::size_t> in_front = take_news(worker)) {
+      const Time began = worker.now;
+      for (std::size_t turns = 0; turns < *in_front && give_turn(worker, Place::front);) ++turns;
+      owed = *in_front == 0 ? Duration(1) : owed + (worker.now - began) / front_weight;
       while (owed > Duration::zero()) {
-        const bool may_begin = *in_front == 0 || now >= fresh_due_;
-        if (!(may_begin ? give_spare_turn() : give_turn(Place::behind))) owed = {};
-        const Time before = std::exchange(now, LeaseClock::now());
-        owed -= now - before;
+        const Time before = worker.now;
+        if (!give_spare_turn(worker, *in_front == 0 || before >= worker.fresh_due)) owed = {};
+        owed -= worker.now - before;
       }
     }
+    ring();  // For the next watcher.
   }
 
   void stop() {
@@ -185,83 +155,148 @@ class Worker {
       const Latched hold(latch_);
       stopping_ = true;
     }
+    for (Semaphore& sleeper : sleepers_) sleeper.post();
     ring();
   }
 
  private:
-  using Events = std::array<epoll_event, most_events>;
-
-  static std::span<const epoll_event> wait(const Descriptor& epoll, Events& events, bool sleeps) {
-    const int count = epoll_wait(epoll.get(), events.data(), events.size(), sleeps ? -1 : 0);
-    return std::span(events).first(std::max(count, 0));
-  }
+  struct WaitingTask {
+    std::shared_ptr<Task> task;
+    Time since;
+  };
+  // What one thread keeps to itself.
+  struct Worker {
+    std::size_t number = 0;
+    Time now = LeaseClock::now();  // As of the end of its last turn or look.
+    Time fresh_due;
+    bool found_nothing = false;  // In its last look.
+    bool others_wait = false;    // Behind or in the backlog, when it last had the latch.
+    std::array<Place, 2> spare_order{Place::behind, Place::backlog};
+  };
 
   std::deque<WaitingTask>& line(Place place) STRAKE_REQUIRES(latch_) {
-    return place == Place::front ? front_ : behind_;
+    return lines_[static_cast<std::size_t>(place)];
+  }
+  [[nodiscard]] std::size_t spare_turns() STRAKE_REQUIRES(latch_) {
+    return line(Place::behind).size() + line(Place::backlog).size();
+  }
+  [[nodiscard]] bool is_idle() STRAKE_REQUIRES(latch_) {
+    return line(Place::front).empty() && spare_turns() == 0;
   }
 
-  // Says how many tasks wait in front, or nothing if the worker must stop.
-  std::optional<std::size_t> take_news() {
-    latch_.lock();
-    // In this order, either it sees a task join the backlog, or that task sees it asleep.
-    asleep_ = front_.empty() && behind_.empty() && !stopping_;
-    if (backlog_.size() > 0) asleep_ = false;
-    const bool sleeps = asleep_;
-    latch_.unlock();
+  [[nodiscard]] Roster::Call call_for_help(Time now) STRAKE_REQUIRES(latch_) {
+    return roster_.call(line(Place::front).size(), spare_turns(), now);
+  }
 
-    Events events;  // NOLINT(*-member-init): the kernel fills it.
-    const auto news = wait(epoll_, events, sleeps);
+  void wake(Roster::Call call) {
+    if (call.watcher) ring();
+    if (call.worker) sleepers_[*call.worker].post();
+  }
+
+  // Sleeps for as long as the roster says, unless the worker is to watch. Says whether it is.
+  bool take_a_break(Worker& worker) STRAKE_REQUIRES(latch_) {
+    using Duty = Roster::Duty;
+    Semaphore& sleeper = sleepers_[worker.number];
+    Duty duty = roster_.dismiss(worker.number, worker.now);
+    while (!stopping_ && (duty == Duty::rest || duty == Duty::stand_by)) {
+      const Duration span = roster_.unattended_at() - worker.now;
+      if (duty == Duty::stand_by && span <= Duration::zero()) {
+        roster_.note_work(worker.number, worker.now);
+        return false;
+      }
+      latch_.unlock();
+      duty == Duty::rest ? sleeper.wait() : sleeper.wait_for(span);
+      worker.now = LeaseClock::now();
+      latch_.lock();
+      duty = roster_.duty_of(worker.number);
+    }
+    return duty == Duty::watch;
+  }
+
+  // Says how many turns in front to give, or nothing if the worker must stop.
+  std::optional<std::size_t> take_news(Worker& worker) {
+    latch_.lock();
+    const bool is_done =
+        is_idle() && (worker.found_nothing || !roster_.is_relieved(worker.number, worker.now));
+    const bool sleeps = is_done && take_a_break(worker);
+    const bool stops = stopping_;
+    latch_.unlock();
+    if (stops) return std::nullopt;
+
+    std::array<epoll_event, most_events> events;  // NOLINT(*-member-init): the kernel fills it.
+    const int count = epoll_wait(epoll_.get(), events.data(), events.size(), sleeps ? -1 : 0);
+    const Time now = worker.now = LeaseClock::now();
 
     const Latched hold(latch_);
-    asleep_ = false;
+    roster_.note_work(worker.number, now);
     // News that nobody was waiting for came at some time since the last look.
-    const Time now = LeaseClock::now();
-    const Time came = sleeps ? now : now - (now - last_look_) / 2;
+    const Time came = sleeps ? now : now - std::max(now - last_look_, Duration::zero()) / 2;
     last_look_ = now;
-    note(news, came);
-    const bool was_full = std::exchange(full_, news.size() == most_events);
-    crowded_ = (was_full && full_) || behind_.size() + backlog_.size() >= crowd;
-    return stopping_ ? std::nullopt : std::optional(front_.size());
+    for (const epoll_event& event : std::span(events).first(std::max(count, 0))) note(event, came);
+    worker.found_nothing = is_idle();
+    worker.others_wait = spare_turns() > 0;
+    const std::size_t in_front = line(Place::front).size();
+    const std::size_t workers = sleepers_.size();
+    crowded_here = line(Place::backlog).size() >= crowd ||
+                   (roster_.all_at_work() && (in_front >= crowd_in_front * workers ||
+                                              line(Place::behind).size() >= crowd * workers));
+    return std::min(in_front, most_turns_in_a_round);
   }
 
-  void note(std::span<const epoll_event> news, Time came) STRAKE_REQUIRES(latch_) {
-    for (const epoll_event& event : news) {
-      if (const std::uint64_t number = event.data.u64; number == hang_ups_number) {
-        Events events;  // NOLINT(*-member-init)
-        note(wait(hang_ups_, events, false), came);
-      } else if (const auto* task = find_in(tasks_, number)) {
-        if (((*task)->state_.fetch_or(reasons_in(event)) & running) == 0)
-          front_.push_back({*task, came});
+  void note(const epoll_event& event, Time came) STRAKE_REQUIRES(latch_) {
+    if (const std::uint64_t number = event.data.u64; number == doorbell_number) {
+      roster_.note_answer();
+    } else if (const auto* task = find_in(tasks_, number)) {
+      // One that has a reason already is in line, or will be once its turn ends.
+      if (((*task)->state_.fetch_or(reasons_in(event)) & (running | any_reason)) == 0) {
+        line(Place::front).push_back({*task, came});
       }
     }
   }
 
   // The two lines behind alternate, so the rest of a long reply does not wait out the backlog.
-  bool give_spare_turn() {
-    std::swap(spare_order_[0], spare_order_[1]);
-    return give_turn(spare_order_[0]) || give_turn(spare_order_[1]);
+  bool give_spare_turn(Worker& worker, bool may_begin) {
+    if (!worker.others_wait) return false;
+    if (!may_begin) return give_turn(worker, Place::behind);
+    auto& [first, second] = worker.spare_order;
+    std::swap(first, second);
+    return give_turn(worker, first) || give_turn(worker, second);
   }
 
-  WaitingTask take_first(Place place) {
-    if (place == Place::backlog) {
-      fresh_due_ = LeaseClock::now() + Workers::fresh_work_interval;
-      return backlog_.pop();
+  // Null if none waits there.
+  std::shared_ptr<Task> take_first(Worker& worker, Place place) {
+    std::shared_ptr<Task> task;
+    Roster::Call call;
+    {
+      const Latched hold(latch_);
+      std::deque<WaitingTask>& waiting = line(place);
+      if (!waiting.empty()) {
+        task = std::move(waiting.front().task);
+        if (place == Place::front) {
+          waits_.add(std::max(worker.now - waiting.front().since, Duration::zero()));
+        }
+        waiting.pop_front();
+        roster_.note_work(worker.number, worker.now, /*brief=*/place == Place::front);
+        call = call_for_help(worker.now);
+      }
+      worker.others_wait = spare_turns() > 0;
     }
-    const Latched hold(latch_);
-    return pop_first(line(place));
+    wake(call);
+    return task;
   }
 
   // Says whether any task waited there.
-  bool give_turn(Place place) {
-    const auto [task, since] = take_first(place);
+  bool give_turn(Worker& worker, Place place) {
+    const std::shared_ptr<Task> task = take_first(worker, place);
     if (!task) return false;
+    if (place == Place::backlog) worker.fresh_due = worker.now + Workers::fresh_work_interval;
     const Reasons reasons = begin_turn(*task, place);
     if (reasons == 0) return true;
-    if (place == Place::front) waits_.add(LeaseClock::now() - since);
     running_here = task.get();
     alarm_.guard([&] { task->run(reasons); });
+    if ((task->state_.fetch_and(~running) & any_reason) != 0) line_up(*task, Place::front);
     running_here = nullptr;
-    if ((task->state_.fetch_and(~running) & any_reason) != 0) post(*task, Place::front);
+    worker.now = LeaseClock::now();
     return true;
   }
 
@@ -279,62 +314,55 @@ class Worker {
 
   void ring() const { eventfd_write(doorbell_.get(), 1); }
 
-  static inline thread_local Worker* on_this_thread = nullptr;
   static inline thread_local const Task* running_here = nullptr;
+  static inline thread_local bool crowded_here = false;
 
-  FreshWork& backlog_;
-  SharedLatencies& waits_;
   Alarm& alarm_;
   const Descriptor epoll_ = own_descriptor(epoll_create1(EPOLL_CLOEXEC), "cannot start a worker");
-  const Descriptor hang_ups_ =
-      own_descriptor(epoll_create1(EPOLL_CLOEXEC), "cannot start a worker");
   const Descriptor doorbell_ = own_descriptor(eventfd(0, EFD_CLOEXEC), "cannot start a worker");
-  Time last_look_ = LeaseClock::now();  // Belongs to its thread, as do the next four.
-  bool full_ = false;                   // That look may have left some news.
-  bool crowded_ = false;
-  Time fresh_due_;
-  std::array<Place, 2> spare_order_{Place::behind, Place::backlog};
+  std::vector<Semaphore> sleepers_;  // One for each worker.
 
   alignas(64) Latch latch_;
-  std::atomic<bool> asleep_ = false;  // Changes under the latch.
   bool stopping_ STRAKE_GUARDED_BY(latch_) = false;
-  std::deque<WaitingTask> front_ STRAKE_GUARDED_BY(latch_);
-  std::deque<WaitingTask> behind_ STRAKE_GUARDED_BY(latch_);
+  Time last_look_ STRAKE_GUARDED_BY(latch_) = LeaseClock::now();
+  Roster roster_ STRAKE_GUARDED_BY(latch_);
+  std::array<std::deque<WaitingTask>, 3> lines_ STRAKE_GUARDED_BY(latch_);
   HashMap<std::uint64_t, std::shared_ptr<Task>> tasks_ STRAKE_GUARDED_BY(latch_);
+  std::uint64_t last_number_ STRAKE_GUARDED_BY(latch_) = doorbell_number;
+  Latencies waits_ STRAKE_GUARDED_BY(latch_);
 };
 
 Task::Task() : state_(absent) {}
 
 void Task::wake() {
-  if ((state_.fetch_or(reason::woken) & (reason::woken | running | absent)) != 0) return;
-  Worker::line_up(*this, Worker::Place::front);
+  if ((state_.fetch_or(reason::woken) & (any_reason | running | absent)) != 0) return;
+  scheduler_->line_up(*this, Scheduler::Place::front);
 }
 
 void Task::continue_later(Work work) {
+  using enum Scheduler::Place;
   if ((state_ & absent) != 0 || (state_.fetch_or(waits_behind) & waits_behind) != 0) return;
-  work == Work::begun ? Worker::line_up(*this, Worker::Place::behind) : workers_->postpone(*this);
+  scheduler_->line_up(*this, work == Work::begun ? behind : backlog);
 }
 
-bool Task::worker_is_crowded() { return Worker::is_crowded(); }
+bool Task::worker_is_crowded() { return Scheduler::is_crowded(); }
 
 void Task::watch(int descriptor) {
   descriptor_ = descriptor;
-  home_->watch(*this);
-  if (deputy_ != home_) deputy_->watch(*this);
+  scheduler_->watch(*this);
 }
 
 void Task::leave() {
-  if ((state_.fetch_or(absent) & absent) != 0) return;
-  home_->remove(*this);
-  if (deputy_ != home_) deputy_->remove(*this);
+  if ((state_.fetch_or(absent) & absent) == 0) scheduler_->remove(*this);
 }
 
-Workers::Workers(std::size_t count, Alarm& alarm) : backlog_(std::make_unique<FreshWork>()) {
+Workers::Workers(std::size_t count, Alarm& alarm)
+    : scheduler_(std::make_unique<Scheduler>(count, alarm)) {
   try {
-    while (workers_.size() < count) {
-      Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(*backlog_, waits_, alarm));
-      threads_.push_back(net::start_thread(
-          "strake-net", [&worker, &alarm] { alarm.guard([&] { worker.serve(); }); }));
+    for (std::size_t number = 0; number < count; ++number) {
+      threads_.push_back(net::start_thread("strake-net", [this, number, &alarm] {
+        alarm.guard([&] { scheduler_->serve(number); });
+      }));
     }
   } catch (...) {
     stop();
@@ -345,29 +373,12 @@ Workers::Workers(std::size_t count, Alarm& alarm) : backlog_(std::make_unique<Fr
 Workers::~Workers() { stop(); }
 
 void Workers::stop() {
-  for (const auto& worker : workers_) worker->stop();
+  scheduler_->stop();
   threads_.clear();
 }
 
-void Workers::postpone(Task& task) {
-  backlog_->push({task.shared_from_this(), LeaseClock::now()});
-  for (const auto& worker : workers_) {
-    if (worker->rouse()) return;
-  }
-}
+void Workers::add(const std::shared_ptr<Task>& task) { scheduler_->add(task); }
 
-void Workers::add(const std::shared_ptr<Task>& task) {
-  const std::size_t turn = added_++;
-  const std::size_t count = workers_.size();
-  task->workers_ = this;
-  task->number_ = first_task_number + turn;
-  task->home_ = workers_[turn % count].get();
-  // One worker's tasks have all the others as deputies, in turn.
-  const std::size_t apart = count > 1 ? 1 + turn / count % (count - 1) : 0;
-  task->deputy_ = workers_[(turn + apart) % count].get();
-  task->home_->add(task);
-  task->deputy_->add(task);
-  task->state_ = 0;
-}
+Latencies Workers::waits() const { return scheduler_->waits(); }
 
 }  // namespace strake::server

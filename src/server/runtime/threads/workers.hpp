@@ -4,14 +4,12 @@
 #include <vector>
 
 #include "base/alarm.hpp"
-#include "base/shared_latencies.hpp"
+#include "base/latencies.hpp"
 #include "store/disk/directory.hpp"
 
 namespace strake::server {
 
-class FreshWork;
-class Worker;
-class Workers;
+class Scheduler;
 
 // Takes the result of a call that makes a descriptor. Throws std::system_error if that failed.
 [[nodiscard]] Descriptor own_descriptor(int number, const char* failure);
@@ -40,7 +38,7 @@ class Task : public std::enable_shared_from_this<Task> {
   // has begun may hold locks, so it has a line apart from the backlog of fresh work.
   enum class Work : std::uint8_t { begun, fresh };
   void continue_later(Work work = Work::begun);
-  // During a turn: whether work is arriving faster than this worker can do it.
+  // During a turn: whether work is arriving faster than the workers can do it.
   [[nodiscard]] static bool worker_is_crowded();
   // Has the workers give it turns for its one descriptor too. It must have been added, and must not
   // leave meanwhile. Throws std::system_error.
@@ -51,25 +49,21 @@ class Task : public std::enable_shared_from_this<Task> {
   void leave();
 
  private:
-  friend class Worker;
-  friend class Workers;
+  friend class Scheduler;
 
   // The task hears that its descriptor is readable or writable only when it becomes so.
   virtual void run(Reasons reasons) = 0;
 
   std::atomic<std::uint8_t> state_;
   // Set before it is first present.
-  Workers* workers_ = nullptr;
-  Worker* home_ = nullptr;
-  Worker* deputy_ = nullptr;
+  Scheduler* scheduler_ = nullptr;
   std::uint64_t number_ = 0;
 
   int descriptor_ = -1;
 };
 
-// The threads that serve the clients. Each task has a home worker, for the sake of the CPU's cache,
-// and a second that takes it when the first is busy. So a worker that stalls delays few tasks
-// besides the one that it is running.
+// The threads that serve the clients. Any of them runs any task, and a Roster decides how many are
+// awake.
 //
 // 1. Tasks with news go in the order that it came.
 // 2. Tasks that continue later take turns, and go when there is no news, or for a fifth of the time
@@ -77,7 +71,7 @@ class Task : public std::enable_shared_from_this<Task> {
 // 3. While there is news, a worker starts fresh work only once in `fresh_work_interval`. A first
 //    fetch may be under a fifth of its transaction's cost, so a share of the time would start more
 //    transactions than the rest could finish.
-// 4. A worker sleeps only when no task waits for it. Fresh work waits for any worker.
+// 4. A worker goes to sleep only when no task waits.
 class Workers {
  public:
   static constexpr Duration fresh_work_interval = std::chrono::milliseconds(5);
@@ -91,18 +85,12 @@ class Workers {
   // Keeps the task until it leaves. From any thread.
   void add(const std::shared_ptr<Task>& task);
   // How long tasks in front have waited for their turns.
-  [[nodiscard]] Latencies waits() const { return waits_.sum(); }
+  [[nodiscard]] Latencies waits() const;
 
  private:
-  friend Task;
-
-  void postpone(Task& task);
   void stop();
 
-  const std::unique_ptr<FreshWork> backlog_;
-  SharedLatencies waits_;
-  std::vector<std::unique_ptr<Worker>> workers_;
-  std::atomic<std::size_t> added_ = 0;
+  const std::unique_ptr<Scheduler> scheduler_;
   std::vector<std::jthread> threads_;
 };
 
