@@ -18,6 +18,11 @@ constexpr std::size_t reach = 16;
 }  // namespace
 
 Page Page::build(std::span<const Object> objects) {
+  std::span<std::byte> no_room;
+  return build(objects, no_room);
+}
+
+Page Page::build(std::span<const Object> objects, std::span<std::byte>& room) {
   if (objects.empty()) return {};
   std::size_t size = slot_offset(0);
   for (const Object& object : objects) size += footprint(object.bytes.size());
@@ -35,7 +40,11 @@ Page Page::build(std::span<const Object> objects) {
       begin = padded(end);
     }
   };
-  Page page(Buffer::build(size, fill), objects.size());
+  const auto borrow = [&] {
+    fill(room.data());
+    return Buffer::borrow(std::exchange(room, room.subspan(size)).first(size));
+  };
+  Page page(size <= room.size() ? borrow() : Buffer::build(size, fill), objects.size());
   page.has_stubs_ = std::ranges::find(objects, Kind::stub, &Object::kind) != objects.end();
   return page;
 }

@@ -35,6 +35,9 @@ class Page {
   Page() = default;
   // `objects` ascend by serial.
   [[nodiscard]] static Page build(std::span<const Object> objects);
+  // Likewise, but if the page fits in `room`, it borrows the front of that, which is then cut off.
+  // `room` is 8-byte aligned.
+  [[nodiscard]] static Page build(std::span<const Object> objects, std::span<std::byte>& room);
   // `image` is 8-byte aligned. Throws Malformed.
   [[nodiscard]] static Page parse(Buffer image);
   [[nodiscard]] const Buffer& encoded() const { return image_; }

@@ -10,22 +10,22 @@ namespace {
 
 struct FoundLeaf {
   PageId page = 0;
-  const PageView* image = nullptr;
+  PageView image;
   tree::LeafHeader header;
 };
 
 std::optional<FoundLeaf> find_leaf(PageSource& source, const protocol::Descent& descent) try {
   PageId page = descent.from;
   for (unsigned level = 0; level < tree::most_levels; ++level) {
-    const PageView* image = source.find(page);
-    if (image == nullptr) break;
+    const auto image = source.find(page);
+    if (!image) break;
     if (const auto branch = tree::branch_in(page, image->find(tree::branch_serial))) {
       page = branch->child_for(descent.key);
       continue;
     }
     const auto header = image->find(tree::header_serial);
     if (!header || header->kind != Kind::internal) break;
-    const FoundLeaf leaf{page, image, tree::LeafHeader::parse(header->bytes)};
+    const FoundLeaf leaf{page, *image, tree::LeafHeader::parse(header->bytes)};
     return leaf.header.bounds.covers(descent.key) ? std::optional(leaf) : std::nullopt;
   }
   return std::nullopt;
@@ -39,9 +39,10 @@ struct StoredKey {
 };
 
 void list_keys(const PageView& page, const tree::Bounds& bounds, std::vector<StoredKey>& keys) {
+  ObjectSet buckets;
+  buckets.add({tree::first_bucket_serial, std::numeric_limits<Serial>::max()});
   keys.reserve(keys.size() + page.count());
-  page.for_each_in(ObjectSet::all(), [&](const Object& bucket) {
-    if (bucket.serial < tree::first_bucket_serial) return;
+  page.for_each_in(buckets, [&](const Object& bucket) {
     for (Bytes rest = bucket.bytes; !rest.empty();) {
       const std::byte* begin = rest.data();
       const tree::Key key = tree::take<tree::Value>(rest).second;
@@ -82,10 +83,10 @@ std::optional<protocol::Excerpt> excerpt_for(PageSource& source,
   (descent.descending ? bounds.high : bounds.low) = descent.descending ? after : descent.key;
 
   std::vector<StoredKey> keys;
-  list_keys(*leaf->image, bounds, keys);
+  list_keys(leaf->image, bounds, keys);
   if (donor != 0) {
-    const PageView* left = source.find(donor);
-    if (left == nullptr) return std::nullopt;
+    const auto left = source.find(donor);
+    if (!left) return std::nullopt;
     probe<"excerpt of a leaf with a donor">();
     list_keys(*left, bounds, keys);
   }

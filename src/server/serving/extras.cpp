@@ -15,7 +15,6 @@ constexpr std::size_t most_extra_pages = 4096;
 constexpr std::size_t most_bytes_read = 64 * limits::mib;
 constexpr std::size_t most_waits = 128;
 constexpr std::size_t most_bytes_sent_whole = 2 * limits::follow_bytes;
-constexpr std::size_t usual_pages = 100;
 
 }  // namespace
 
@@ -25,10 +24,10 @@ bool Extras::is_full() const {
 }
 
 bool Extras::load_from_memory(PageId page) {
-  if (pages_.empty()) pages_.reserve(usual_pages);
-  if (gave_up_ || is_full() || !pages_.try_emplace(page).second) return false;
-  if (const PageView* image = source_.find(page)) {
-    keep(page, *image);
+  if (gave_up_ || is_full() || !pages_.add(page).second) return false;
+  Addition& addition = additions_.emplace_back();
+  if (const auto image = source_.find(page)) {
+    keep(addition, *image);
     return false;
   }
   gave_up_ = on_disk_ == OnDisk::needed && !source_.may_wait();
@@ -49,8 +48,9 @@ void Extras::read(std::span<const PageId> pages) try {
   spent_ = spent_ || !source_.affords_extras();
   if (disk_failed_ || spent_) return;
   ++waits_;
-  for (auto page = pages.begin(); const PageView* image : source_.read(pages))
-    keep(*page++, *image);
+  for (auto page = pages.begin(); const PageView& image : source_.read(pages)) {
+    keep(at(*page++), image);
+  }
 } catch (const DiskError&) {
   disk_failed_ = true;  // The whole disk fails, and each further try could take long.
 } catch (const Corrupt&) {
@@ -58,9 +58,18 @@ void Extras::read(std::span<const PageId> pages) try {
   for (const PageId& page : pages) read({&page, 1});
 }
 
-void Extras::keep(PageId page, const PageView& image) {
+void Extras::keep(Addition& addition, const PageView& image) {
   bytes_read_ += image.size();
-  if (image.whole()) pages_.at(page).image = &image;
+  if (image.whole()) addition.image = image;
+}
+
+void Extras::warm(std::span<const ObjectId> ids) {
+  if (ids.size() < 2) return;
+  source_.warm(ids, page_of);
+  for (const ObjectId id : ids) {
+    const Addition* addition = find_or_load(page_of(id));
+    if (addition != nullptr && addition->image) addition->image->warm(serial_of(id));
+  }
 }
 
 void Extras::load(std::span<const PageId> pages) {
@@ -71,50 +80,54 @@ void Extras::load(std::span<const PageId> pages) {
   if (!on_disk.empty()) load_from_disk(on_disk);
 }
 
-const PageView* Extras::image(PageId page) {
+const Extras::Addition* Extras::find_or_load(PageId page) {
+  if (const Addition* known = find(page)) return known;
   if (load_from_memory(page)) load_from_disk({&page, 1});
-  const Addition* addition = find_in(pages_, page);
-  return addition != nullptr ? addition->image : nullptr;
+  return find(page);
 }
 
 void Extras::add_whole(PageId page) {
-  auto& [image, covers] = pages_.at(page);
-  if (covers.is_all() || image == nullptr) return;
+  auto& [image, covers] = at(page);
+  if (covers.is_all() || !image) return;
   bytes_sent_whole_ += image->size();
   if (bytes_sent_whole_ <= most_bytes_sent_whole) covers = ObjectSet::all();
 }
 
 bool Extras::has(ObjectId id) const {
-  const Addition* addition = find_in(pages_, page_of(id));
-  return addition != nullptr && addition->covers.contains(serial_of(id));
+  const auto number = pages_.find(page_of(id));
+  return number && additions_[*number].covers.contains(serial_of(id));
 }
 
 void Extras::leave_out(PageId page, const ObjectSet& serials) {
-  Addition* addition = find_in(pages_, page);
+  Addition* addition = find(page);
   if (addition != nullptr && addition->covers.overlap(serials)) {
     addition->covers = addition->covers.without(serials);
   }
 }
 
-std::vector<protocol::PageReply> Extras::replies() {
+std::vector<protocol::PageReply> Extras::replies(PartMaker& parts) {
+  if (additions_.empty()) return {};
   for (const protocol::PageRequest& request : fetch_.pages) {
     leave_out(request.page, request.part ? request.objects : ObjectSet::all());
   }
   for (const auto* sent : {&reply_.pages, &reply_.reached}) {
     for (const protocol::PageReply& reply : *sent) leave_out(reply.page, reply.covers);
   }
-  SmallVector<std::pair<PageId, Addition*>, usual_pages> added;
-  for (auto& [page, addition] : pages_) {
-    if (!addition.covers.empty() && addition.image != nullptr) added.emplace_back(page, &addition);
+  SmallVector<PageId, usual_pages> added;
+  for (std::size_t number = 0; const auto& [image, covers] : additions_) {
+    if (const PageId page = pages_.ids()[number++]; image && !covers.empty()) added.push_back(page);
   }
   std::ranges::sort(added);
-  std::vector<protocol::PageReply> replies(added.size());
-  for (auto reply = replies.begin(); const auto& [page, addition] : added) {
-    reply->page = page;
-    reply->version = source_.version(page);
-    reply->size = static_cast<std::uint32_t>(addition->image->size());
-    reply->content = addition->image->select(addition->covers);
-    reply++->covers = std::move(addition->covers);
+  std::vector<protocol::PageReply> replies;
+  replies.reserve(added.size());
+  for (const PageId page : added) {
+    auto& [image, covers] = at(page);
+    protocol::PageReply& reply = replies.emplace_back();
+    reply.page = page;
+    reply.version = source_.version(page);
+    reply.size = static_cast<std::uint32_t>(image->size());
+    reply.content = parts.select(*image, covers);
+    reply.covers = std::move(covers);
   }
   return replies;
 }

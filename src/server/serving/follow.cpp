@@ -17,6 +17,12 @@ bool is_users(const std::optional<Object>& object) {
   return object && object->kind != Kind::internal;
 }
 
+// A bucket begins with what its first key is bound to. Nothing for any other object.
+Bytes first_key_of(const Object& bucket) {
+  if (bucket.kind != Kind::internal || bucket.serial < tree::first_bucket_serial) return {};
+  return bucket.bytes.first(std::min(bucket.bytes.size(), sizeof(ObjectId)));
+}
+
 // Takes the chunks' bytes from `budget`, if they fit. Gives their pages.
 std::vector<PageId> afford_chunks(const Object& object, std::size_t& budget) {
   auto stub = Stub::direct(object);
@@ -30,8 +36,8 @@ template <class Each>
 void take_chunks(Extras& extras, std::span<const PageId> pages, Each each) {
   extras.load(pages);
   for (const PageId page : pages) {
-    const PageView* image = extras.image(page);
-    const auto chunk = image != nullptr ? image->find(chunk_serial) : std::nullopt;
+    const auto image = extras.image(page);
+    const auto chunk = image ? image->find(chunk_serial) : std::nullopt;
     if (!chunk) continue;
     probe<"chunk sent with its stub">();
     extras.add_whole(page);
@@ -39,95 +45,100 @@ void take_chunks(Extras& extras, std::span<const PageId> pages, Each each) {
   }
 }
 
-// Goes breadth first, and meets each object once.
+// Goes breadth first, and meets each object once. So each level is a stretch of `reached_`.
 class Follower {
  public:
-  Follower(Extras& extras, std::size_t budget) : extras_(extras), budget_(budget) {}
+  Follower(Extras& extras, std::size_t budget)
+      : extras_(extras), page_limit_(extras.reply().page_limit), budget_(budget) {}
 
-  // The client has the object, but not what it refers to.
-  void start_from(PageId page, const Object& object) {
-    reached_.insert(object_id(page, object.serial));
-    object.kind == Kind::plain ? add_references(object.bytes) : start_from_key(object);
-  }
-
-  // A bucket begins with what its first key is bound to.
-  void start_from_key(const Object& bucket) {
-    if (bucket.kind == Kind::internal && bucket.serial >= tree::first_bucket_serial) {
-      add_references(bucket.bytes.first(std::min(bucket.bytes.size(), sizeof(ObjectId))));
+  // The client has these objects, but not what they refer to. This comes before all else.
+  void start_from(std::span<const protocol::PageRequest> requests) {
+    for (const protocol::PageRequest& request : requests) {
+      const auto image = request.objects.empty() ? std::nullopt : extras_.image(request.page);
+      if (!image) continue;
+      image->for_each_in(request.objects, [&](const Object& object) {
+        const ObjectId id = object_id(request.page, object.serial);
+        reached_.add(id);
+        found_.push_back({id, object.kind == Kind::plain ? object.bytes : first_key_of(object)});
+      });
     }
+    next_begins_ = reached_.size();
+    for (const Found& found : found_) add_references(found.bytes);
   }
 
-  void add_to_next(ObjectId id) {
-    if (reached_.empty()) reached_.reserve(usual_objects);
-    if (reached_.insert(id).second) next_.push_back(id);
-  }
-
-  void add_references(Bytes bytes) {
-    for_each_reference(bytes, extras_.reply().page_limit, [&](ObjectId id) {
-      if (next_.size() < most_in_a_level()) add_to_next(id);
-    });
-  }
+  void add_to_next(ObjectId id) { reached_.add(id); }
 
   // Takes the live objects of the next level if they all fit, and says whether there were any.
   bool take_whole_level() {
-    begin_level();
-    if (!could_fit(level_)) return false;
-    extras_.warm(level_);
-    for (const ObjectId id : level_) {
-      const PageView* image = extras_.image(page_of(id));
-      const auto object = image != nullptr ? image->find(serial_of(id)) : std::nullopt;
+    const std::span<const ObjectId> level = begin_level();
+    if (level.empty() || !could_fit(level.size())) return false;
+    extras_.warm(level);
+    for (const ObjectId id : level) {
+      const auto image = extras_.image(page_of(id));
+      const auto object = image ? image->find(serial_of(id)) : std::nullopt;
       if (is_users(object) && !afford(id, object)) return false;
     }
-    finish_level([&] { return could_fit(next_); });
+    finish_level([&] { return could_fit(next_size()); });
     return !found_.empty();
   }
 
   // Takes as much of the next level as fits, and says whether that was all of it.
   bool take_level(bool descend) {
-    begin_level();
-    level_.resize(std::min(level_.size(), most_in_a_level()));
-    const bool all = std::ranges::all_of(level_, [&](const ObjectId& id) {
-      if ((&id - level_.data()) % loaded_together == 0) load_from(&id);
-      const PageView* image = extras_.image(page_of(id));
-      return image == nullptr || afford(id, image->find(serial_of(id)));
-    });
+    std::span<const ObjectId> rest = begin_level();
+    rest = rest.first(std::min(rest.size(), most_in_a_level()));
+    bool all = true;
+    while (all && !rest.empty()) {
+      const auto some = rest.first(std::min(rest.size(), loaded_together));
+      rest = rest.subspan(some.size());
+      load(some);
+      all = std::ranges::all_of(some, [&](ObjectId id) {
+        const auto image = extras_.image(page_of(id));
+        return !image || afford(id, image->find(serial_of(id)));
+      });
+    }
     finish_level([&] { return descend; });
     return all;
   }
 
-  [[nodiscard]] bool has_next() const { return !next_.empty(); }
+  [[nodiscard]] bool has_next() const { return next_size() > 0; }
 
  private:
   // Few enough that little is read from disk that the budget then has no room for.
-  static constexpr std::ptrdiff_t loaded_together = 256;
-  static constexpr std::size_t usual_objects = 100;
+  static constexpr std::size_t loaded_together = 256;
+  static constexpr std::uint32_t usual_objects = 128;
 
   struct Found {
     ObjectId id{};
-    Bytes bytes;  // If it is plain. They point into an image that `extras_` keeps.
+    Bytes bytes;  // To look for references in. They belong to a page that `extras_` keeps.
   };
 
+  [[nodiscard]] std::size_t next_size() const { return reached_.size() - next_begins_; }
   // One more than could fit, so that it shows if they do not.
   [[nodiscard]] std::size_t most_in_a_level() const { return (budget_ / followed_overhead) + 1; }
 
-  [[nodiscard]] bool could_fit(const std::vector<ObjectId>& level) const {
-    return level.size() * (followed_overhead + least_object) <= budget_;
+  [[nodiscard]] bool could_fit(std::size_t objects) const {
+    return objects * (followed_overhead + least_object) <= budget_;
   }
 
-  void begin_level() {
-    level_.swap(next_);
-    next_.clear();
+  // What it gives is valid until another object is reached.
+  [[nodiscard]] std::span<const ObjectId> begin_level() {
     found_.clear();
     chunks_.clear();
+    return reached_.ids().subspan(std::exchange(next_begins_, reached_.size()));
   }
 
-  void load_from(const ObjectId* first) {
-    const auto rest = std::span(level_).subspan(first - level_.data());
-    std::vector<PageId> pages;
-    for (const ObjectId id : rest.first(std::min<std::size_t>(rest.size(), loaded_together))) {
-      pages.push_back(page_of(id));
-    }
-    extras_.load(pages);
+  void load(std::span<const ObjectId> ids) {
+    SmallVector<PageId, loaded_together> pages;
+    std::ranges::transform(ids, std::back_inserter(pages), page_of);
+    extras_.load({pages.data(), pages.size()});
+    extras_.warm(ids);
+  }
+
+  void add_references(Bytes bytes) {
+    const std::size_t most = next_begins_ + most_in_a_level();
+    for_each_reference(bytes, page_limit_, [&](ObjectId id) {
+      if (reached_.size() < most) reached_.add(id);
+    });
   }
 
   // A large object whose chunks do not fit goes without them.
@@ -138,7 +149,9 @@ class Follower {
     const bool plain = object && object->kind == Kind::plain;
     found_.push_back({id, plain ? object->bytes : Bytes()});
     warm(found_.back().bytes);
-    if (object) std::ranges::copy(afford_chunks(*object, budget_), std::back_inserter(chunks_));
+    if (object && object->kind == Kind::stub) {
+      std::ranges::copy(afford_chunks(*object, budget_), std::back_inserter(chunks_));
+    }
     return true;
   }
 
@@ -152,15 +165,15 @@ class Follower {
       extras_.add(found.id);
       scan(found.bytes);
     }
-    take_chunks(extras_, chunks_, scan);
+    if (!chunks_.empty()) take_chunks(extras_, chunks_, scan);
   }
 
   Extras& extras_;
+  const PageId page_limit_;
   std::size_t budget_;
-  HashSet<ObjectId> reached_;
-  std::vector<ObjectId> level_;
-  std::vector<ObjectId> next_;
-  std::vector<Found> found_;  // Of this level, as are the chunks.
+  Numbering<ObjectId, usual_objects> reached_;
+  std::size_t next_begins_ = 0;
+  SmallVector<Found, usual_objects> found_;  // Of this level, as are the chunks.
   std::vector<PageId> chunks_;
 };
 
@@ -168,12 +181,7 @@ class Follower {
 
 void guess(Extras& extras) {
   Follower follower(extras, extras.fetch().follow_bytes);
-  for (const protocol::PageRequest& request : extras.fetch().pages) {
-    const PageView* image = request.objects.empty() ? nullptr : extras.image(request.page);
-    if (image == nullptr) continue;
-    image->for_each_in(request.objects,
-                       [&](const Object& object) { follower.start_from(request.page, object); });
-  }
+  follower.start_from(extras.fetch().pages);
   for (const ObjectId id : extras.fetch().siblings) follower.add_to_next(id);
   if (!extras.fetch().siblings.empty()) {
     while (follower.has_next() && follower.take_level(true)) probe<"siblings followed">();
@@ -201,7 +209,7 @@ void add_chunks(Extras& extras) {
   std::vector<PageId> pages;
   for (auto request = extras.fetch().pages.begin(); const auto& reply : extras.reply().pages) {
     const ObjectSet& named = request++->objects;
-    if (!reply.content.whole()) continue;
+    if (!reply.content.has_stubs()) continue;
     reply.content.for_each_in(named, [&](const Object& object) {
       std::ranges::copy(afford_chunks(object, budget), std::back_inserter(pages));
     });

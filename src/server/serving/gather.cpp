@@ -21,13 +21,15 @@ struct Item {
   bool upkeep = false;  // Which is done only as far as it is cheap.
   ObjectSet held;       // What the client has, and is still right.
   ObjectSet to_send;
-  const PageView* image = nullptr;
+  std::optional<PageView> image;
 };
 using Items = SmallVector<Item, 32>;
 
 // Gives each reply its version, and lists those whose client may lack something.
 void list_outdated(PageSource& source, std::span<const PageRequest> requests,
                    std::vector<PageReply>& replies, bool upkeep, Items& items) {
+  if (requests.empty()) return;
+  source.warm(requests, [](const PageRequest& request) { return request.page; });
   replies.reserve(requests.size());
   for (const PageRequest& request : requests) {
     PageReply& reply = replies.emplace_back();
@@ -57,13 +59,22 @@ void assess(PageSource& source, bool bulk, Item& item) {
   item.to_send = (request.part ? request.objects : ObjectSet::all()).without(item.held);
 }
 
+// Starts the memory misses of choose_objects().
+void warm_objects(const Item& item) {
+  constexpr std::size_t most_ranges = 8;
+  const auto& ranges = item.to_send.ranges();
+  for (const auto [first, last] : std::span(ranges.data(), std::min(ranges.size(), most_ranges))) {
+    item.image->warm(first);
+  }
+}
+
 // Starts loading the objects. A client that will have three quarters of them is given the rest.
 // Gives a size that their encoding has at least.
 std::size_t choose_objects(Item& item) {
   const PageView& image = *item.image;
   if (!image.whole()) item.to_send = ObjectSet::all();
-  if (item.to_send.is_all()) {
-    if (const Page* flat = image.flat()) warm(flat->encoded().bytes());
+  if (item.to_send.is_all() && image.flat() != nullptr) {
+    warm(image.flat()->encoded().bytes());
     return image.size();
   }
   std::size_t count = 0;
@@ -73,7 +84,9 @@ std::size_t choose_objects(Item& item) {
     ++count;
     bytes += object.bytes.size();
   });
-  if (item.request.part && 4 * (count + image.count_in(item.held)) >= 3 * image.count()) {
+  const auto is_most = [&](std::uint64_t held) { return 4 * (count + held) >= 3 * image.count(); };
+  // The first test spares a walk over the page's slots.
+  if (item.request.part && is_most(count_of(item.held)) && is_most(image.count_in(item.held))) {
     item.to_send = ObjectSet::all().without(item.held);
   }
   return bytes;
@@ -96,28 +109,35 @@ class Room {
 };
 
 // Says whether it could, without waiting for the disk unless it may. It passes over the pages that
-// are sure to find no room.
+// are sure to find no room, but for a few that it has looked up ahead.
 bool find_images(PageSource& source, bool bulk, Items& items) {
+  constexpr std::size_t ahead = 16;
   Room room;
   SmallVector<Item*, 8> waiting;
   std::vector<PageId> on_disk;
-  source.warm(items, [](const Item& item) { return item.request.page; });
-  for (Item& item : items) {
-    assess(source, bulk, item);
-    if (item.to_send.empty() || !room.is_left_for(item)) continue;
-    if (source.kept_bytes() >= PageSource::most_image_bytes || !source.has_room()) continue;
-    item.image = source.find(item.request.page);
-    if (item.image != nullptr) {
-      room.take(item, choose_objects(item));
-    } else if (!item.upkeep) {
-      if (!source.may_wait()) return false;
-      waiting.push_back(&item);
-      on_disk.push_back(item.request.page);
+  for (std::span rest(items.data(), items.size()); !rest.empty();) {
+    const std::span some = rest.first(std::min(rest.size(), ahead));
+    rest = rest.subspan(some.size());
+    for (Item& item : some) {
+      assess(source, bulk, item);
+      if (item.to_send.empty() || !room.is_left_for(item)) continue;
+      if (source.kept_bytes() >= PageSource::most_image_bytes || !source.has_room()) continue;
+      item.image = source.find(item.request.page);
+      if (item.image) {
+        warm_objects(item);
+      } else if (!item.upkeep) {
+        if (!source.may_wait()) return false;
+        waiting.push_back(&item);
+        on_disk.push_back(item.request.page);
+      }
+    }
+    for (Item& item : some) {
+      if (item.image) room.take(item, choose_objects(item));
     }
   }
   if (on_disk.empty()) return true;
   for (auto next = waiting.begin();
-       const PageView* image : source.read(source.first_batch(on_disk))) {
+       const PageView& image : source.read(source.first_batch(on_disk))) {
     Item& item = **next++;
     item.image = image;
     choose_objects(item);
@@ -126,15 +146,15 @@ bool find_images(PageSource& source, bool bulk, Items& items) {
 }
 
 // Says whether there was room for all the named pages.
-bool fill(Items& items) {
+bool fill(PartMaker& parts, Items& items) {
   Room room;
   bool all = true;
   for (Item& item : items) {
     auto& [request, reply, upkeep, held, to_send, image] = item;
     if (to_send.empty()) continue;
-    if (image != nullptr && room.is_left_for(item)) {
+    if (image && room.is_left_for(item)) {
       reply.size = static_cast<std::uint32_t>(image->size());
-      reply.content = to_send.is_all() ? image->build() : image->select(to_send);
+      reply.content = parts.select(*image, to_send);
       reply.covers = std::move(to_send);
       room.take(item, reply.content.size());
     } else if (!upkeep) {
@@ -145,16 +165,22 @@ bool fill(Items& items) {
   return all;
 }
 
+bool reaches_further(const protocol::Fetch& fetch, const protocol::Pages& pages) {
+  const auto has_stubs = [](const PageReply& reply) { return reply.content.has_stubs(); };
+  return fetch.reach_bytes > 0 && (!fetch.leads.empty() || !fetch.seeks.empty() ||
+                                   (fetch.chunks && std::ranges::any_of(pages.pages, has_stubs)));
+}
+
 // Says whether it could, without waiting for the disk unless it may.
-bool add_extras(PageSource& source, const protocol::Fetch& fetch, bool may_guess,
+bool add_extras(PageSource& source, PartMaker& parts, const protocol::Fetch& fetch, bool may_guess,
                 protocol::Pages& pages) {
-  if (fetch.reach_bytes > 0) {
+  if (reaches_further(fetch, pages)) {
     Extras extras(source, fetch, pages, Extras::OnDisk::needed);
     if (fetch.chunks) add_chunks(extras);
     pages.cut_short = !follow_leads(extras);
     if (!fetch.seeks.empty()) seek(extras);
     if (extras.gave_up()) return false;
-    pages.reached = extras.replies();
+    pages.reached = extras.replies(parts);
   }
   if (may_guess && fetch.follow_bytes > 0) {
     // A client that names siblings would otherwise wait for the disk once for each of them.
@@ -162,14 +188,15 @@ bool add_extras(PageSource& source, const protocol::Fetch& fetch, bool may_guess
                    fetch.siblings.empty() ? Extras::OnDisk::skipped : Extras::OnDisk::needed);
     guess(guesses);
     if (guesses.gave_up()) return false;
-    pages.followed = guesses.replies();
+    pages.followed = guesses.replies(parts);
   }
   return true;
 }
 
 // Each step is taken for every page before the next, so that their memory misses overlap.
 std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& gathering,
-                                      PageId page_limit, ImageRoom& room, DiskAccess* disk) {
+                                      PageId page_limit, ImageRoom& room, DiskAccess* disk,
+                                      PartMaker& parts) {
   const protocol::Fetch& fetch = gathering.fetch;
   PageSource source(store, gathering.state, fetch.bulk, disk, &room);
   protocol::Pages pages{.page_limit = page_limit};
@@ -177,8 +204,8 @@ std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& 
   list_outdated(source, fetch.pages, pages.pages, false, items);
   list_outdated(source, fetch.upkeep, pages.upkeep, true, items);
   if (!find_images(source, fetch.bulk, items)) return std::nullopt;
-  const bool all_fitted = fill(items);
-  if (!add_extras(source, fetch, /*may_guess=*/all_fitted, pages)) return std::nullopt;
+  const bool all_fitted = fill(parts, items);
+  if (!add_extras(source, parts, fetch, /*may_guess=*/all_fitted, pages)) return std::nullopt;
   if (fetch.descent && !fetch.aims_at_leaf()) pages.excerpt = excerpt_for(source, *fetch.descent);
   source.require_unexpired();
   return pages;
@@ -188,12 +215,15 @@ std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& 
 
 protocol::Pages gather(Store& store, const coherence::Gathering& gathering, PageId page_limit,
                        ImageRoom& room, DiskAccess& disk) {
-  return *gather(store, gathering, page_limit, room, &disk);
+  PartMaker parts;
+  return *gather(store, gathering, page_limit, room, &disk, parts);
 }
 
 std::optional<protocol::Pages> try_gather(Store& store, const coherence::Gathering& gathering,
-                                          PageId page_limit, ImageRoom& room) {
-  return gather(store, gathering, page_limit, room, nullptr);
+                                          PageId page_limit, ImageRoom& room,
+                                          PartMaker::Memory& memory) {
+  PartMaker parts(memory);
+  return gather(store, gathering, page_limit, room, nullptr, parts);
 }
 
 }  // namespace strake::serving

@@ -3,6 +3,7 @@
 
 #include "coherence/pending_reply.hpp"
 #include "serving/disk_access.hpp"
+#include "serving/part_maker.hpp"
 
 namespace strake::serving {
 
@@ -10,9 +11,10 @@ namespace strake::serving {
 // withheld. Throws SnapshotExpired, or an Error if a page cannot be read.
 [[nodiscard]] protocol::Pages gather(Store& store, const coherence::Gathering& gathering,
                                      PageId page_limit, ImageRoom& room, DiskAccess& disk);
-// Likewise, but gives nothing where that would wait for the disk.
+// Likewise, but gives nothing where that would wait for the disk. The reply borrows `memory`.
 [[nodiscard]] std::optional<protocol::Pages> try_gather(Store& store,
                                                         const coherence::Gathering& gathering,
-                                                        PageId page_limit, ImageRoom& room);
+                                                        PageId page_limit, ImageRoom& room,
+                                                        PartMaker::Memory& memory);
 
 }  // namespace strake::serving

@@ -6,9 +6,9 @@
 
 namespace strake::serving {
 
-bool PageSource::reserve(std::size_t bytes) {
+bool PageSource::change_share(std::size_t bytes) {
   const std::size_t wanted = bytes > always_afforded ? bytes : 0;
-  if (room_ == nullptr || (wanted == 0 && taken_ == 0)) return wanted == 0;
+  if (room_ == nullptr) return wanted == 0;
   const std::size_t all = room_->taken += wanted - std::exchange(taken_, wanted);
   return wanted == 0 || all <= room_->capacity;
 }
@@ -23,24 +23,23 @@ std::span<const PageId> PageSource::first_batch(std::span<const PageId> pages) {
   return pages.first(count);
 }
 
-const PageView* PageSource::keep(Page image) {
+PageView PageSource::keep(Page image) {
   kept_bytes_ += image.size();
-  return &views_.emplace_back(kept_.emplace_front(std::move(image)));
+  return PageView(kept_.emplace_front(std::move(image)));
 }
 
-const PageView* PageSource::find(PageId page) {
+std::optional<PageView> PageSource::find(PageId page) {
   if (reader_) {
     const auto view = reader_->find(page);
-    if (!view) return nullptr;
-    kept_bytes_ += view->size();
-    return &views_.emplace_back(*view);
+    if (view) kept_bytes_ += view->size();
+    return view;
   }
   auto image = store_.try_read(page, state_, bulk_);
-  return image ? keep(std::move(*image)) : nullptr;
+  return image ? std::optional(keep(std::move(*image))) : std::nullopt;
 }
 
-std::vector<const PageView*> PageSource::read(std::span<const PageId> pages) {
-  std::vector<const PageView*> images;
+std::vector<PageView> PageSource::read(std::span<const PageId> pages) {
+  std::vector<PageView> images;
   const auto read = [&] {
     for (Page& image : store_.read(pages, state_, bulk_)) images.push_back(keep(std::move(image)));
   };

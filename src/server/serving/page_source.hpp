@@ -1,26 +1,27 @@
 #pragma once
 #include <forward_list>
 
-#include <boost/container/deque.hpp>
+#include <boost/container/static_vector.hpp>
 
-#include "base/containers.hpp"
 #include "model/limits.hpp"
 #include "serving/disk_access.hpp"
 #include "store/page_reader.hpp"
 
 namespace strake::serving {
 
-// The pages of one state, for one reply. What it gives stays valid for as long as it lives.
+// The pages of one state, for one reply. Every byte of a page that a fetch sends comes from here.
+// The views that it gives stay valid for as long as it lives.
 class PageSource {
  public:
   // Each image may have to be built, and is kept until the reply is made.
   static constexpr std::size_t most_image_bytes = 2 * limits::upkeep_per_fetch * limits::page;
 
-  // With no `disk`, it may not wait. With no `room`, it has only what every reply is afforded.
+  // With no `disk`, it may not wait, and must be short-lived. With no `room`, it has only what
+  // every reply is afforded.
   PageSource(Store& store, const Snapshot& state, bool bulk, DiskAccess* disk,
              ImageRoom* room = nullptr)
       : store_(store), state_(state), bulk_(bulk), disk_(disk), room_(room) {
-    if (!may_wait()) reader_.emplace(store, state, bulk);
+    if (disk == nullptr) reader_.emplace(store, state, bulk);
   }
   PageSource(const PageSource&) = delete;
   PageSource& operator=(const PageSource&) = delete;
@@ -38,20 +39,21 @@ class PageSource {
   template <class Items, class PageOf>
   void warm(const Items& items, PageOf page_of_item) const {
     constexpr std::size_t most = 128;
-    SmallVector<PageId, most> pages;
+    boost::container::static_vector<PageId, most> pages;
     for (auto item = items.begin(); item != items.end() && pages.size() < most; ++item) {
       const PageId page = page_of_item(*item);
       if (pages.empty() || pages.back() != page) pages.push_back(page);
     }
     if (pages.size() > 1) store_.warm({pages.data(), pages.size()});
   }
-  // Null if it is only on the disk. What is in memory is never a remnant.
-  [[nodiscard]] const PageView* find(PageId page);
+  // Nothing if it is only on the disk.
+  [[nodiscard]] std::optional<PageView> find(PageId page);
+  // The size of the pages that it has given. Any of them may have had to be built.
   [[nodiscard]] std::size_t kept_bytes() const { return kept_bytes_; }
   // The first few, which may be read together.
   [[nodiscard]] std::span<const PageId> first_batch(std::span<const PageId> pages);
   // Only if it may wait. Throws an Error if one cannot be read.
-  [[nodiscard]] std::vector<const PageView*> read(std::span<const PageId> pages);
+  [[nodiscard]] std::vector<PageView> read(std::span<const PageId> pages);
 
   // These two need no page. What they say holds only if require_unexpired() passes afterwards.
   [[nodiscard]] CommitNumber version(PageId page) const { return store_.version(page, state_); }
@@ -64,18 +66,22 @@ class PageSource {
   static constexpr std::size_t always_afforded = limits::pages_per_fetch * limits::page;
 
   // Makes that its share of the room, and says whether it fits.
-  [[nodiscard]] bool reserve(std::size_t bytes);
-  [[nodiscard]] const PageView* keep(Page image);
+  [[nodiscard]] bool reserve(std::size_t bytes) {
+    return (bytes <= always_afforded && taken_ == 0) || change_share(bytes);
+  }
+  [[nodiscard]] bool change_share(std::size_t bytes);
+  [[nodiscard]] PageView keep(Page image);
 
   Store& store_;
   const Snapshot& state_;
   const bool bulk_;
   DiskAccess* const disk_;
   ImageRoom* const room_;
-  std::size_t taken_ = 0;             // Of that.
-  std::optional<PageReader> reader_;  // One that may wait cannot borrow pages, and owns them.
+  std::size_t taken_ = 0;  // Of that.
+  // One that may wait keeps images of its own instead, since a reader holds back the store's
+  // memory.
+  std::optional<PageReader> reader_;
   std::forward_list<Page> kept_;
-  boost::container::deque<PageView> views_;
   std::size_t kept_bytes_ = 0;
 };
 

@@ -14,8 +14,8 @@ class Seeker {
 
   // Adds what the seek needs of `page`, and gives the page that it goes on to, if any.
   std::optional<PageId> visit(const protocol::Seek& seek, PageId page) try {
-    const PageView* image = extras_.image(page);
-    if (image == nullptr) return std::nullopt;
+    const auto image = extras_.image(page);
+    if (!image) return std::nullopt;
     if (const auto branch = tree::branch_in(page, image->find(tree::branch_serial))) {
       if (!take_whole(page, *image)) return std::nullopt;  // A branch has its page to itself.
       return branch->child_for(seek.key);
@@ -26,7 +26,7 @@ class Seeker {
     const bool scans = seek.bucket == tree::header_serial;
     if (scans || (seek.whole_leaf && page != seek.from)) take_whole(page, *image);
     const PageId donor = tree::donor_in(image->find(tree::header_serial));
-    if (const PageView* left = donor != 0 ? extras_.image(donor) : nullptr) {
+    if (const auto left = donor != 0 ? extras_.image(donor) : std::nullopt) {
       scans ? take_whole(donor, *left) : take(donor, *left, seek.bucket);
     }
     return std::nullopt;

@@ -24,7 +24,8 @@ class Session;  // Opaque to the host.
 class Transport {
  public:
   virtual ~Transport() = default;
-  // Encodes, encrypts and writes now, on this thread, as far as the socket takes it.
+  // Encodes, encrypts and writes now, on this thread, as far as the socket takes it. The
+  // frame borrows memory that is good only during the call.
   virtual void send(const protocol::ServerFrame& frame) = 0;
   // If true, no more pages are built, and the host calls respond() once it has drained. Small
   // replies still go. `under_way` of the session's replies are being built already.

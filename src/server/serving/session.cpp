@@ -119,9 +119,10 @@ void Session::run(PendingReply pending_reply) {
 
 bool Session::try_finish(const PendingReply& pending_reply, Time began) {
   const auto& gathering = std::get<Gathering>(pending_reply.work);
+  PartMaker::Memory memory;  // NOLINT(*-member-init): only what is written is read.
   auto reply = or_failure([&]() -> std::optional<protocol::Reply> {
     return try_gather(dependencies_.store, gathering, dependencies_.page_limit,
-                      dependencies_.images);
+                      dependencies_.images, memory);
   });
   if (!reply) return false;
   core::Traffic& traffic = dependencies_.traffic;
