@@ -9,7 +9,7 @@ namespace strake::test {
 void keep_no_free_slab(Rig& rig) {
   const storage::Root root = storage::read_root(rig.disk);
   const storage::Segments segments(rig.disk, root.identity, root.replay.resume.address);
-  storage::Contents contents(rig.disk, root, segments, rig.options.memory_bytes);
+  storage::Contents contents(rig.disk, root, segments, rig.options);
   std::ignore =
       storage::Checkpoints(rig.disk, root, contents.index, contents.file, contents.ledger).load();
   storage::Slabs::Index end = 0;

@@ -1,5 +1,6 @@
 #pragma once
 #include <atomic>
+#include <deque>
 #include <thread>
 #include <vector>
 
@@ -12,8 +13,8 @@
 
 namespace strake::server {
 
-// The threads that the store lacks: two force, mark and index the log, some clean and
-// checkpoint, and others read the pages that commits wait for.
+// The threads that the store lacks: two force, mark and index the log, some help with large groups,
+// some clean and checkpoint, and others read the pages that commits wait for.
 class StoreThreads final : private LogDriver::Host {
  public:
   StoreThreads(Store& store, std::function<void(Forced)> publish, ServerHealth& server_health,
@@ -37,6 +38,7 @@ class StoreThreads final : private LogDriver::Host {
   }
 
   void move_log();
+  void help(Signal& wanted);
   void make_room();
   void maintain();
   void read_for_commits();
@@ -48,6 +50,7 @@ class StoreThreads final : private LogDriver::Host {
   AnchorKeeper& anchor_;
   Alarm& alarm_;
   Signal step_wanted_;
+  std::deque<Signal> help_wanted_;  // One for each helper.
   std::atomic<int> log_threads_ = 0;
   std::atomic<bool> cpu_taken_ = false;  // The one that is set aside.
   LogDriver driver_{store_, *this};

@@ -22,7 +22,7 @@ Store::State::State(Disk& the_disk, const StoreOptions& the_options, const Root&
       options(the_options),
       history(root.identity.history),
       segments(disk, root.identity, root.replay.resume.address),
-      contents(disk, root, segments, options.memory_bytes, options.importing),
+      contents(disk, root, segments, options),
       checkpoints(disk, root, contents.index, contents.file, contents.ledger),
       replayed(
           recover(disk, root, segments, checkpoints, contents, options.memory_bytes / 2, member)),

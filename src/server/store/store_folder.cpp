@@ -26,7 +26,7 @@ struct ClosedStore {
   Disk& disk;
   Root root = read_root(disk);
   Segments segments{disk, root.identity, root.replay.resume.address};
-  Contents contents{disk, root, segments, StoreOptions{}.memory_bytes};
+  Contents contents{disk, root, segments, StoreOptions{}};
   Checkpoints checkpoints{disk, root, contents.index, contents.file, contents.ledger};
 };
 

@@ -36,9 +36,13 @@ void add_witnesses(const PageRedo& redo, ObjectSet& touched) try {
 
 }  // namespace
 
+bool Aside::sets_aside(std::span<const Redo* const> parts) {
+  const auto has_orders = [](const Redo* part) { return orders_in(*part, set_aside_orders); };
+  return std::ranges::any_of(parts, has_orders);
+}
+
 void Aside::note(CommitNumber commit, std::span<const Redo* const> parts) {
-  const auto sets_aside = [](const Redo* part) { return orders_in(*part, set_aside_orders); };
-  if (!any_ && std::ranges::none_of(parts, sets_aside)) return;
+  if (!any_ && !sets_aside(parts)) return;
   const MutexLock lock(mutex_);
   if (commit <= through_) return;
   through_ = commit;

@@ -40,6 +40,8 @@ class Aside {
   // Call it before any of the commit is indexed. So a checkpoint that takes this list after its
   // rows has each version that replaying the log could no longer find.
   void note(CommitNumber commit, std::span<const Redo* const> parts);
+  // Whether the commit orders any page to be set aside.
+  [[nodiscard]] static bool sets_aside(std::span<const Redo* const> parts);
   // Puts a whole image of that version, whose place is in use, in the place of what was kept.
   void mend(const PageVersion& version, Location whole);
   // Of one page, or of all.

@@ -38,6 +38,11 @@ class LivePage {
     if (newest_.load(std::memory_order_relaxed) <= as_of) return view(end);
     return view(end_at(length_as_of(as_of, end.length)));
   }
+  // The commit that made that version, for a state that is no older than the image.
+  [[nodiscard]] CommitNumber version(CommitNumber as_of) const {
+    const std::size_t length = length_as_of(as_of, end_.load(std::memory_order_acquire).length);
+    return length == 0 ? image_commit_ : edits()[length - 1].commit;
+  }
   // At least the serials that changed in that span. Nothing if the stamps do not reach so far back.
   [[nodiscard]] std::optional<ObjectSet> changed_between(CommitNumber after,
                                                          CommitNumber through) const;

@@ -293,18 +293,18 @@ PageIndex::PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& sl
       reclaimer_(reclaimer),
       live_(memory_bytes, reclaimer) {}
 
-void PageIndex::warm_for_append(std::span<const PageRedo> changes) {
+void PageIndex::warm_for_append(std::span<const PageRedo* const> changes) {
   SmallVector<PageId, warmed_together> ids;
-  for (const PageRedo& change : changes) {
-    ids.push_back(change.page);
-    table_.warm_head(change.page);
+  for (const PageRedo* change : changes) {
+    ids.push_back(change->page);
+    table_.warm_head(change->page);
   }
   const Glance glance(*this, {ids.data(), ids.size()});
   for (const Chain* chain : glance.chains) {
     if (chain != nullptr) chain->warm_end();
   }
   for (auto change = changes.begin(); const Chain* chain : glance.chains) {
-    const Serial serial = change++->objects.ranges().front().first;
+    const Serial serial = (*change++)->objects.ranges().front().first;
     if (chain != nullptr) chain->warm_for_edit(serial);
   }
 }
@@ -338,6 +338,10 @@ std::optional<KeptImage> PageIndex::kept_instead_of(Chain& chain, PageId id, Com
 
 CommitNumber PageIndex::version(PageId id, CommitNumber as_of) {
   if (const CommitNumber newest = head(id).newest; newest <= as_of) return newest;
+  const Reclaimer::Guard guard(reclaimer_);
+  if (const LivePage* live = find_live(id); live != nullptr && live->image_commit() <= as_of) {
+    return live->version(as_of);
+  }
   const Access access(*this, id);
   if (const auto kept = kept_instead_of(access.chain(), id, as_of)) return kept->commit;
   const Version* version = access.chain().as_of(as_of);

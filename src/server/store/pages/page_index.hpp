@@ -26,7 +26,7 @@ struct PageRow {
 };
 
 // Every version of every page: the page table, and a chain for each page that has redo, old
-// versions or a cached image. No I/O. Thread-safe, but only one thread may append.
+// versions or a cached image. No I/O. Thread-safe, but each page's appends come in order.
 class PageIndex {
  public:
   PageIndex(std::uint64_t memory_bytes, Snapshots& snapshots, Slabs& slabs, KeptLog& log,
@@ -35,7 +35,7 @@ class PageIndex {
   // Starts bringing into the processor's cache what append() will need for these changes. That lies
   // behind five memory misses each, and here those of several pages overlap.
   static constexpr std::size_t warmed_together = 16;
-  void warm_for_append(std::span<const PageRedo> changes);
+  void warm_for_append(std::span<const PageRedo* const> changes);
 
   // Indexes forced redo, unless the base image already holds it. Says whether the new version
   // should be built at once.
@@ -117,7 +117,7 @@ class PageIndex {
   void copy_rows(PageId first, std::span<PageRow> rows, std::vector<KeptImage>& kept);
   // During recovery, before any other call. A page's kept images follow each of its rows.
   void restore(PageId id, PageRow row);
-  // Likewise, at any time, for a page that has never been written. Only the appending thread may.
+  // Likewise, at any time, for a page that has never been written. Not during an append.
   void import(PageId id, PageRow row);
   void restore(KeptImage image) {
     Shard& shard = shard_of(image.page);

@@ -110,8 +110,4 @@ void PageLimit::admit(const Redo& part) {
   for (const PageRedo& redo : part.pages()) admitted(redo.page) += redo.growth;
 }
 
-void PageLimit::indexed(const Redo& part) {
-  for (const PageRedo& redo : part.pages()) admitted(redo.page) -= redo.growth;
-}
-
 }  // namespace strake::storage

@@ -18,7 +18,7 @@ class PageLimit {
   [[nodiscard]] Admission check(const PageRedo& redo);
   // Growth counts here from when it is admitted until it has been indexed.
   void admit(const Redo& part);
-  void indexed(const Redo& part);
+  void indexed(const PageRedo& redo) { admitted(redo.page) -= redo.growth; }
   // Makes the trials that check() waits for, which reads the disk. Says whether there were any.
   bool run_trials();
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.hpp"
+#include "base/mutex.hpp"
 #include "model/address.hpp"
 #include "store/pages/location.hpp"
 
@@ -109,9 +110,9 @@ class PageTable {
                  : nullptr;
   }
 
-  // Only the thread that indexes redo meets new pages.
   Rows& rows_of(PageId page) {
     if (Rows* rows = find(page)) return *rows;
+    const MutexLock lock(growing_);
     const ExtentIndex extent = extent_of(page);
     const std::size_t stretch = stretch_of(page);
     const std::size_t count =
@@ -129,9 +130,10 @@ class PageTable {
   }
 
   std::array<std::atomic<Directory*>, fan_out> root_{};
-  std::deque<Directory> directories_;
-  std::deque<std::vector<Rows>> allocations_;
-  std::span<Rows> unused_;
+  Mutex growing_;
+  std::deque<Directory> directories_ STRAKE_GUARDED_BY(growing_);
+  std::deque<std::vector<Rows>> allocations_ STRAKE_GUARDED_BY(growing_);
+  std::span<Rows> unused_ STRAKE_GUARDED_BY(growing_);
   std::atomic<std::uint64_t> extents_ = 0;
   std::atomic<std::uint64_t> rows_ = 0;
 };

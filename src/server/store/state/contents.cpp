@@ -13,18 +13,20 @@ constexpr std::uint64_t index_overhead = 192;
 }  // namespace
 
 Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
-                   std::uint64_t memory_bytes, bool importing)
-    : reclaimer(std::max<std::uint64_t>(memory_bytes / 64, limits::mib)),
-      file(disk, root.identity, memory_bytes),
+                   const StoreOptions& options)
+    : reclaimer(std::max<std::uint64_t>(options.memory_bytes / 64, limits::mib)),
+      file(disk, root.identity, options.memory_bytes),
       second_copy(disk, root.identity),
       kept_log(segments),
-      index(memory_bytes, *snapshots, file.slabs(), kept_log, reclaimer),
+      index(options.memory_bytes, *snapshots, file.slabs(), kept_log, reclaimer),
       builder(index, file, second_copy, kept_log,
               [this](PageId page) { return ledger.file_of(page); }),
       ledger(disk, root.identity.salt),
       backlog(root.replay, reclaimer),
-      page_limit(index, builder, importing),
-      small_commit_bytes_(std::min<std::uint64_t>(limits::small_commit, memory_bytes / 128)),
+      page_limit(index, builder, options.importing),
+      helpers(options.changes_per_slice),
+      small_commit_bytes_(
+          std::min<std::uint64_t>(limits::small_commit, options.memory_bytes / 128)),
       last_commit_(root.replay.commit) {}
 
 void Contents::apply(Group& group, bool serving, bool admitted) {
@@ -42,6 +44,7 @@ void Contents::apply(Group& group, bool serving, bool admitted) {
       ledger.add(item);
     }
   });
+  indexer_.flush(entry, serving, admitted);
 
   entry.after = {last_commit_, reassembler_.resume(group.end)};
   const std::uint64_t unfinished = reassembler_.unfinished_bytes();
@@ -75,43 +78,21 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
 
   SmallVector<const Redo*, 4> redos;
   for (const auto& part : parts) redos.push_back(&part.redo);
+  // An order applies to the pages as the commits before it left them.
+  const auto order = revision_order_in(*redos.back());
+  if (order || Aside::sets_aside({redos.data(), redos.size()}))
+    indexer_.flush(entry, serving, admitted);
   index.aside().note(number, {redos.data(), redos.size()});
-  if (const auto order = revision_order_in(*redos.back())) index.revisions().obey(*order, number);
+  if (order) index.revisions().obey(*order, number);
 
   for (const Reassembled::Part& each : parts) {
     const Redo& part = each.redo;
-    index_part(each, number, entry, serving);
-    if (serving && admitted) page_limit.indexed(part);
+    indexer_.add(each, number, entry);
     const std::uint64_t overhead = (part.pages().size() + 1) * index_overhead;
     entry.weight += overhead;
     if (large) entry.large_weight += LogWriter::room_for(part.size()) + overhead;
   }
   ledger.add(Receipt{{id.epoch, id.session}, id.sequence, number});
-}
-
-void Contents::index_part(const Reassembled::Part& part, CommitNumber commit, Backlog::Entry& entry,
-                          bool serving) {
-  const auto offset_of = [&](const PageRedo& page) -> std::size_t {
-    return page.records.data() - part.redo.encoded().data();
-  };
-  for (std::span rest = part.redo.pages(); !rest.empty();) {
-    const auto some = rest.first(std::min(rest.size(), PageIndex::warmed_together));
-    rest = rest.subspan(some.size());
-    warm_all(rest);
-    for (const PageRedo& page : some) warm(part.logged.bytes().subspan(offset_of(page)), 8);
-    index.warm_for_append(some);
-    for (const PageRedo& page : some) {
-      const std::size_t offset = offset_of(page);
-      const auto size = static_cast<std::uint32_t>(page.records.size());
-      Change change{part.logged.part(offset, size), {part.address + offset, size}};
-      entry.left_behind += index.left_by_change(page.page);
-      if (index.append(page.page, commit, std::move(change), page.growth) && serving) {
-        builder.refresh(page.page);
-      }
-      entry.changes.push_back({page.page, commit});
-      entry.growth += page.growth;
-    }
-  }
 }
 
 Snapshot Contents::publish() {

@@ -3,6 +3,7 @@
 #include "store/log/reassembler.hpp"
 #include "store/pages/page_limit.hpp"
 #include "store/state/backlog.hpp"
+#include "store/state/indexer.hpp"
 #include "store/state/ledger.hpp"
 #include "store/state/root.hpp"
 
@@ -14,8 +15,7 @@ namespace strake::storage {
 class Contents {
  public:
   // Empty until the checkpoint is loaded into it.
-  Contents(Disk& disk, const Root& root, const Segments& segments, std::uint64_t memory_bytes,
-           bool importing = false);
+  Contents(Disk& disk, const Root& root, const Segments& segments, const StoreOptions& options);
 
   // Throws Malformed if commit numbers skip. `serving` keeps hot pages built. A group from another
   // server's log was not `admitted` here.
@@ -49,6 +49,7 @@ class Contents {
   Ledger ledger;
   Backlog backlog;
   PageLimit page_limit;
+  Helpers helpers;
   // The leading parts of small commits, from when they are admitted until they join the backlog.
   std::atomic<std::uint64_t> small_leading_bytes = 0;
   // The most that commits add to the pages, for just as long.
@@ -60,11 +61,10 @@ class Contents {
     return newest_;
   }
   void commit(const Reassembled& whole, Backlog::Entry& entry, bool serving, bool admitted);
-  void index_part(const Reassembled::Part& part, CommitNumber commit, Backlog::Entry& entry,
-                  bool serving);
 
   const std::uint64_t small_commit_bytes_;
   Reassembler reassembler_;
+  Indexer indexer_{index, builder, page_limit, helpers};
   CommitNumber last_commit_;
   std::atomic<std::uint64_t> unfinished_bytes_ = 0;
   mutable Mutex mutex_;

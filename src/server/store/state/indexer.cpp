@@ -1,0 +1,69 @@
+#include "store/state/indexer.hpp"
+
+namespace strake::storage {
+namespace {
+
+constexpr std::size_t most_pending_kept = 4096;  // Room for more is given back after use.
+
+std::size_t offset_in(const Reassembled::Part& part, const PageRedo& redo) {
+  return redo.records.data() - part.redo.encoded().data();
+}
+
+}  // namespace
+
+void Indexer::add(const Reassembled::Part& part, CommitNumber commit, Backlog::Entry& entry) {
+  warm_all(part.redo.pages());
+  for (const PageRedo& redo : part.redo.pages()) {
+    pending_.push_back({redo.page, static_cast<std::uint32_t>(parts_.size()), commit, &redo});
+    entry.changes.push_back({redo.page, commit});
+    entry.growth += redo.growth;
+  }
+  parts_.push_back(part);  // A copy shares its PageRedos.
+}
+
+void Indexer::flush(Backlog::Entry& entry, bool serving, bool admitted) {
+  std::atomic<std::uint64_t> left_behind = 0;
+  helpers_.run(pending_.size(), [&](Helpers::Slice slice) {
+    SmallVector<const Pending*, PageIndex::warmed_together> some;
+    const auto index_some = [&] {
+      left_behind += index({some.data(), some.size()}, serving, admitted);
+      some.clear();
+    };
+    for (const Pending& change : pending_) {
+      if (slice.has(change.page)) some.push_back(&change);
+      if (some.size() == PageIndex::warmed_together) index_some();
+    }
+    index_some();
+  });
+  entry.left_behind += left_behind;
+  parts_.clear();
+  pending_.clear();
+  if (pending_.capacity() > most_pending_kept) pending_.shrink_to_fit();
+}
+
+std::uint64_t Indexer::index(std::span<const Pending* const> changes, bool serving, bool admitted) {
+  SmallVector<const PageRedo*, PageIndex::warmed_together> redos;
+  for (const Pending* change : changes) {
+    const Reassembled::Part& part = parts_[change->part];
+    warm(part.logged.bytes().subspan(offset_in(part, *change->redo)), 8);
+    redos.push_back(change->redo);
+  }
+  index_.warm_for_append({redos.data(), redos.size()});
+
+  std::uint64_t left_behind = 0;
+  for (const Pending* change : changes) {
+    const Reassembled::Part& part = parts_[change->part];
+    const PageRedo& redo = *change->redo;
+    const std::size_t offset = offset_in(part, redo);
+    const auto size = static_cast<std::uint32_t>(redo.records.size());
+    left_behind += index_.left_by_change(redo.page);
+    Change logged{part.logged.part(offset, size), {part.address + offset, size}};
+    if (index_.append(redo.page, change->commit, std::move(logged), redo.growth) && serving) {
+      builder_.refresh(redo.page);
+    }
+    if (serving && admitted) page_limit_.indexed(redo);
+  }
+  return left_behind;
+}
+
+}  // namespace strake::storage

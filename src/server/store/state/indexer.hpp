@@ -1,0 +1,41 @@
+#pragma once
+#include "store/helpers.hpp"
+#include "store/log/reassembler.hpp"
+#include "store/pages/page_limit.hpp"
+#include "store/state/backlog.hpp"
+
+namespace strake::storage {
+
+// Enters a group's redo into the page index. It gathers the changes of all the group's commits
+// first, so that their memory misses overlap and helpers can share them. For one thread at a time.
+class Indexer {
+ public:
+  Indexer(PageIndex& index, PageBuilder& builder, PageLimit& page_limit, Helpers& helpers)
+      : index_(index), builder_(builder), page_limit_(page_limit), helpers_(helpers) {}
+
+  // In the order of commits. The changes are listed in `entry` at once, and indexed by flush().
+  void add(const Reassembled::Part& part, CommitNumber commit, Backlog::Entry& entry);
+  // As in Contents::apply().
+  void flush(Backlog::Entry& entry, bool serving, bool admitted);
+
+ private:
+  struct Pending {
+    PageId page;
+    std::uint32_t part;
+    CommitNumber commit;
+    const PageRedo* redo;
+  };
+
+  // Returns what the changes leave behind for revisions.
+  [[nodiscard]] std::uint64_t index(std::span<const Pending* const> changes, bool serving,
+                                    bool admitted);
+
+  PageIndex& index_;
+  PageBuilder& builder_;
+  PageLimit& page_limit_;
+  Helpers& helpers_;
+  std::vector<Reassembled::Part> parts_;
+  std::vector<Pending> pending_;
+};
+
+}  // namespace strake::storage
