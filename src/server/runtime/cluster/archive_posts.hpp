@@ -11,7 +11,7 @@ struct ArchiveWritten {
   std::uint64_t revision = 0;  // Of its accounts.
 };
 
-// From a new primary that has claimed its archive or failed to, and has yet to confirm anything.
+// From a new primary that has had time to claim its archive, and has yet to confirm anything.
 struct ArchiveClaimed {
   Term term;
   CommitNumber commit = 0;  // Its newest.

@@ -55,11 +55,8 @@ void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_ar
                        ArchiverThread::Use::succeeding, report_loss);
     archiving_->limit_wait(time_to_leave_archive);
     if (archiving_->has_halted()) return;
-    ArchiveGate& gate = server_health_->archive();
-    // An archiver that is only slow may yet claim the folder that the standbys see.
-    if (gate.reached() != 0 || gate.is_stuck())
-      on_claimed({store_.replica().log().progress().term, store_.epochs().back().after});
-    mark_what_archive_lacks(gate, *archive, store_);
+    on_claimed({store_.replica().log().progress().term, store_.epochs().back().after});
+    mark_what_archive_lacks(server_health_->archive(), *archive, store_);
   }
   core::Settings settings =
       core_settings(resources_.folder.keys(), resources_.lineage, resources_.options.store);
