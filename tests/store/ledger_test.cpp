@@ -97,9 +97,21 @@ TEST(StoreLedger, IdsOfEarlierReleasesBelongOnlyToEarlierEpochs) {
   }
 }
 
-TEST(StoreLedger, IdsAreHashedBySipHash) {
-  EXPECT_EQ(sequences::keyed_hash({0x0706050403020100, 0x0f0e0d0c0b0a0908}, 0x0706050403020100),
-            0x93f5f5799a932462);
+// The values are those of Python's hashlib.sha256(struct.pack("<3Q", 1, 2, 3)).
+TEST(StoreLedger, IdsAreHashedBySha256) {
+  const sequences::Key key = sequences::session_key(1, 2, 3);
+  EXPECT_EQ(key.low, 0x689de1e73a03e2e2U);
+  EXPECT_EQ(key.high, 0xa259130aebd49905U);
+  constexpr std::uint64_t count = (3 * 8) + 5;
+  EXPECT_EQ(sequences::issue({1, 2}, count),
+            sequences::keyed | (count << sequences::hash_bits) | 0x36033ad);
+}
+
+TEST(StoreLedger, AnIssuerGivesEachCountsSequenceInTurn) {
+  sequences::Issuer issuer({1, 2});
+  for (std::uint64_t count = 1; count < 30; ++count) {
+    EXPECT_EQ(issuer.next(), sequences::issue({1, 2}, count));
+  }
 }
 
 TEST(StoreLedger, E20SequencesThatCountDownAreMergedManyAtOnce) {

@@ -171,12 +171,11 @@ std::uint64_t Client::failovers() {
 
 TransactionId Client::next_id() {
   const protocol::Witness& state = current_->session.witness();
-  if (++current_->ids_issued >= sequences::last_count) {
+  if (current_->issuer.is_used_up()) {
     broken_ = true;
     throw Unavailable("this session has used up its transaction ids; try again");
   }
-  return {state.history, state.epoch, current_->session.id(),
-          sequences::issue(current_->session.id_key(), current_->ids_issued)};
+  return {state.history, state.epoch, current_->session.id(), current_->issuer.next()};
 }
 
 bool Client::issued_now(const TransactionId& id) const {

@@ -115,7 +115,7 @@ class Client final : private Link::Listener {
   struct Current {
     Session session;
     IdPool ids;
-    std::uint64_t ids_issued = 0;
+    sequences::Issuer issuer{session.id_key()};
     HashSet<std::uint64_t> unused;  // Sequences from new_transaction_id() that are free to commit.
     HashSet<protocol::Key> claims;
     Feeds feeds;

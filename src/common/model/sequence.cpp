@@ -1,7 +1,8 @@
 #include "model/sequence.hpp"
 
 #include <bit>
-#include <initializer_list>
+
+#include <openssl/sha.h>
 
 #include "base/check.hpp"
 
@@ -20,46 +21,42 @@ std::uint64_t earlier_ordinal(std::uint64_t session, std::uint64_t sequence) {
   return top_bit | ((((sequence - session) * inverse_of_constant) & ~top_bit) >> random_bits);
 }
 
-}  // namespace
+using Hashes = std::array<std::uint32_t, SHA256_DIGEST_LENGTH / sizeof(std::uint32_t)>;
+constexpr std::uint64_t counts_per_digest = std::tuple_size_v<Hashes>;
 
-// OpenSSL's takes a context from the heap for each key, and this runs for every attempt.
-std::uint64_t keyed_hash(Key key, std::uint64_t word) {
-  std::uint64_t v0 = key.low ^ 0x736f6d6570736575;
-  std::uint64_t v1 = key.high ^ 0x646f72616e646f6d;
-  std::uint64_t v2 = key.low ^ 0x6c7967656e657261;
-  std::uint64_t v3 = key.high ^ 0x7465646279746573;
-  const auto mix = [&](int rounds) {
-    for (; rounds > 0; --rounds) {
-      v0 += v1;
-      v2 += v3;
-      v1 = std::rotl(v1, 13) ^ v0;
-      v3 = std::rotl(v3, 16) ^ v2;
-      v0 = std::rotl(v0, 32) + v3;
-      v2 += v1;
-      v1 = std::rotl(v1, 17) ^ v2;
-      v3 = std::rotl(v3, 21) ^ v0;
-      v2 = std::rotl(v2, 32);
-    }
-  };
-  for (const std::uint64_t block : {word, std::uint64_t{sizeof word} << 56}) {
-    v3 ^= block;
-    mix(2);
-    v0 ^= block;
-  }
-  v2 ^= 0xff;
-  mix(4);
-  return v0 ^ v1 ^ v2 ^ v3;
+// SHA-256 of the key and the word. Every input has one length, so none can extend another.
+Hashes keyed_digest(Key key, std::uint64_t word) {
+  const std::array input{key.low, key.high, word};
+  Hashes digest{};
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, input.data(), sizeof input);
+  SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), &context);
+  return digest;
 }
 
+Hashes hashes_around(Key key, std::uint64_t count) {
+  return keyed_digest(key, count / counts_per_digest);
+}
+
+std::uint64_t sequence_of(std::uint64_t count, const Hashes& hashes) {
+  check(count <= last_count, "a count fits in its sequence");
+  return keyed | (count << hash_bits) | (hashes[count % counts_per_digest] >> (32 - hash_bits));
+}
+
+}  // namespace
+
 Key session_key(std::uint64_t secret, std::uint64_t epoch, std::uint64_t session) {
-  const Key of_epoch{secret, epoch};
-  const Key of_session{secret, keyed_hash(of_epoch, session)};
-  return {keyed_hash(of_session, 0), keyed_hash(of_session, 1)};
+  return std::bit_cast<std::array<Key, 2>>(keyed_digest({secret, epoch}, session))[0];
 }
 
 std::uint64_t issue(Key key, std::uint64_t count) {
-  check(count <= last_count, "a count fits in its sequence");
-  return keyed | (count << hash_bits) | (keyed_hash(key, count) >> (64 - hash_bits));
+  return sequence_of(count, hashes_around(key, count));
+}
+
+std::uint64_t Issuer::next() {
+  if (++count_ == 1 || count_ % counts_per_digest == 0) hashes_ = hashes_around(key_, count_);
+  return sequence_of(count_, hashes_);
 }
 
 bool was_issued(Key key, std::uint64_t sequence) {
