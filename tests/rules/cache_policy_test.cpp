@@ -93,7 +93,7 @@ TEST_F(CacheUpkeep, GivesUpItsNeighboursAfterAnothersWorkButNotAfterCorrections)
   const auto write = [&](PageId pages) {
     ++commit;
     for (PageId written = page + 2; written < page + 2 + pages; ++written) {
-      cache_policy.on_recall(written, now);
+      cache_policy.on_recall({written, ObjectSet::all()}, now);
     }
     for (PageId written = page + 2; written < page + 2 + pages; ++written) {
       cache_policy.on_change({written, commit, ObjectSet(1)}, retained(written), now);
@@ -181,7 +181,7 @@ TEST_F(CacheUpkeep, RetainsACorrectedPageAgainAtOnceWhereRetainingPays) {
     copy.standing = Standing::retained;
     use(4);
     cache.recall(page);
-    cache_policy.on_recall(page, now);
+    cache_policy.on_recall({page, ObjectSet::all()}, now);
     change(corrected);
     const auto requests = take_requests();
     ASSERT_EQ(requests.size(), 1U);
@@ -271,7 +271,24 @@ TEST_F(NeighboursWrites, CostAViewAndAnUpdateNoRoundTrip) {
   }
 }
 
+TEST_F(NeighboursWrites, SoonCostAViewNoMessageAtAll) {
+  b.write({p2}, "0");  // So that the page is not retained when it first comes.
+  Cost cost;
+  for (int round = 0; round < 40; ++round) {
+    pass(50ms);
+    b.write({p2}, std::to_string(round));
+    cost = cost_of(a.db, [&] { a.read(p); });
+  }
+  EXPECT_EQ(cost.messages, 0U);
+  EXPECT_LE(counter("callbacks"), 1U);
+}
+
 TEST_F(NeighboursWrites, LetAPrefetchNameNoPageAndYetSeeAChange) {
+  // It is slow to answer a callback, so that it may retain nothing near what others write.
+  a.retain({r});
+  a.isolate();
+  b.write({r}, "1");
+  a.rejoin();
   // The first pages come whole, and it is to have only its own object of this one.
   const auto others = fill(new_file(), 400, 2000);
   a.db.view([&](View& view) { view.prefetch(others); });

@@ -253,7 +253,7 @@ TEST_F(ExpectedReads, SpareAnUpdateThatReadsFromItsCacheWhatItsLastOnesRead) {
     set(txn, q, get(txn, p));
   };
   for (int round = 0; round < 6; ++round) {
-    b.increment(p2);
+    b.increment(p);
     for (int edit = 0; edit < 2; ++edit) a.db.update(work);
   }
   const auto trips = a.db.counters().round_trips;

@@ -187,9 +187,9 @@ TEST_F(CopyTable, E21CountsWhatARunOfItsOwnTakes) {
     holders.emplace_back(1 + holders.size(), Role::read_write, visible,
                          coherence::MailboxLimits{.unseen_changes = 1}, Time());
   }
-  protocol::Standing standing{};
+  protocol::PageReply reply;
   for (PageId run = 0; run < 800; ++run) {
-    const coherence::CopyTable::Wish wish{64 * run, protocol::Keep::tracked, &standing};
+    const coherence::CopyTable::Wish wish{64 * run, protocol::Keep::tracked, &reply};
     copies.track(holders[run % 8], {&wish, 1}, server.store().newest().commit(), Time());
   }
   EXPECT_GT(copies.size(), 0U);

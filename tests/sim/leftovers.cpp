@@ -11,7 +11,8 @@ std::string kept(const nlohmann::json& status) {
   for (const char* list : {"lock_waits", "snapshots", "claims"}) {
     if (!status.at(list).empty()) found += fmt::format(" {}={}", list, status[list].dump());
   }
-  for (const char* count : {"open_transactions", "locked_granules", "tracked_runs", "watches"}) {
+  for (const char* count :
+       {"open_transactions", "locked_granules", "tracked_runs", "held_ranges", "watches"}) {
     const nlohmann::json& value = status.at("counters").at(count);
     if (value != 0) found += fmt::format(" {}={}", count, value.dump());
   }

@@ -38,6 +38,7 @@ inline constexpr std::size_t seeks_per_fetch = 1024;
 inline constexpr std::uint32_t excerpt_keys = 256;
 inline constexpr std::uint32_t neighbourhood_pages = 64;
 inline constexpr std::size_t neighbourhoods_per_fetch = 64;
+inline constexpr std::size_t narrow_ranges = 128;   // Of serials, that a narrow copy holds.
 inline constexpr std::size_t expected_pages = 64;   // That an update says it is likely to read,
 inline constexpr std::size_t expected_ranges = 16;  // and the runs of objects on each.
 inline constexpr std::size_t reserved_ranges =

@@ -25,6 +25,7 @@ struct PageReply {
       changed;       // What is no longer right of the request's base, if it had one.
   ObjectSet covers;  // The serials that `content` speaks for, present or absent.
   Page content;
+  bool narrow = false;  // Whether the server knows which objects the tracked copy holds.
 };
 
 // All of a tree's keys within some bounds, which begin at a Descent's key, or end just after it.
@@ -171,8 +172,8 @@ inline constexpr Duration contested_for = std::chrono::seconds(10);
 // Every message carries all that the server has noted for the client since its last one.
 struct Notices {
   std::vector<Anchor> anchors;
-  std::vector<PageId> recalled;  // No longer retained.
-  std::vector<Change> changes;   // In commit order.
+  std::vector<PageObjects> recalled;  // No longer retained, since these are about to change.
+  std::vector<Change> changes;        // In commit order.
   std::vector<Loss> losses;
   std::vector<Touch> touches;        // In commit order. A message has all of a commit's or none.
   std::vector<Key> lapsed;           // Watches given up, and relied-on check-outs checked in.

@@ -6,6 +6,7 @@
 #include "base/check.hpp"
 #include "base/probe.hpp"
 #include "base/steps.hpp"
+#include "model/limits.hpp"
 
 namespace strake::coherence {
 namespace {
@@ -34,6 +35,20 @@ void update(std::atomic<Hint>& hint, const void* item) {
   }
 }
 
+// The server adds redo of its own to some of these, after the commit has contested them.
+bool is_system_page(PageId page) {
+  return extent_of(page) < system_files && page % extent_pages < system_pages;
+}
+
+const PageRedo* redo_for(PageId page, std::span<const Redo> parts) {
+  const auto part = std::ranges::partition_point(parts, [&](const Redo& some) {
+    return !some.pages().empty() && some.pages().back().page < page;
+  });
+  if (part == parts.end()) return nullptr;
+  const auto redo = std::ranges::lower_bound(part->pages(), page, {}, &PageRedo::page);
+  return redo != part->pages().end() && redo->page == page ? &*redo : nullptr;
+}
+
 }  // namespace
 
 CopyTable::Place CopyTable::Run::add(Holder& holder) {
@@ -58,17 +73,31 @@ void CopyTable::Run::remove(Place place) {
   entries[place] = {};
   vacant.push_back(place);
   if (2 * vacant.size() <= entries.size()) return;
-  std::size_t kept = 0;
+  Place kept = 0;
+  std::vector<Place> moved(entries.size());
   for (std::size_t from = 0; from < entries.size(); ++from) {
     if (entries[from].holder == nullptr) continue;
+    moved[from] = kept;
     entries[kept] = entries[from];
     cached[kept++] = cached[from];
+  }
+  if (narrow) {
+    for (HeldObjects& page : narrow->pages) page.renumber(moved);
   }
   entries.resize(kept);
   cached.resize(kept);
   entries.shrink_to_fit();
   cached.shrink_to_fit();
   vacant = std::vector<Place>();
+}
+
+bool CopyTable::Run::holds_any(Place place, const PageRedo& redo) const {
+  return (entries[place].narrow & bit(redo.page)) == 0 || redo.clears ||
+         held(redo.page).meet(place, redo.objects);
+}
+
+void CopyTable::Run::warm_held(std::uint64_t pages) const {
+  for (; narrow && pages != 0; pages &= pages - 1) narrow->pages[std::countr_zero(pages)].warm();
 }
 
 template <class Item, class WarmEntries, class Each>
@@ -152,17 +181,79 @@ void CopyTable::track_in_run(Holder& holder, std::span<const Wish> wishes, Commi
     if (run.churn.is_busy(bit(wish.page), now) && run.entries.size() > crowd) continue;
     if (!place) place = place_for(holder, index, run);
     if (!place) break;
+    if (!learn(run, *place, wish)) continue;
     Entry* const entry = &run.entries.at(*place);
     run.cached[*place] |= bit(wish.page);
     run.ever_cached |= bit(wish.page);
+    wish.reply->narrow = (entry->narrow & bit(wish.page)) != 0;
     if (may_retain(holder, run, wish, now)) {
       entry->retained |= bit(wish.page);
       run.ever_retained |= bit(wish.page);
     }
     const bool retained = (entry->retained & bit(wish.page)) != 0;
-    *wish.standing = retained ? Standing::retained : Standing::unretained;
+    wish.reply->standing = retained ? Standing::retained : Standing::unretained;
   }
   drop_if_unused(shard, run);
+}
+
+bool CopyTable::learn(Run& run, Place place, const Wish& wish) {
+  const Entry& entry = run.entries[place];
+  const std::uint64_t page = bit(wish.page);
+  const bool is_new = (run.cached[place] & page) == 0;
+  if (is_new ? wish.request == nullptr || !wish.request->part : (entry.narrow & page) == 0) {
+    return true;
+  }
+  if (is_system_page(wish.page) || place >= HeldObjects::places) return true;
+  const ObjectSet before = is_new ? ObjectSet() : run.held(wish.page).of(place);
+  ObjectSet objects = before;
+  objects.add(wish.reply->covers);
+  if (wish.request != nullptr && wish.request->base) objects.add(wish.request->base->known);
+  if (!is_new && objects == before) return true;
+  // N19: a writer of those may have found that it need not call this copy back.
+  if ((entry.retained & run.contests.above_zero() & page) != 0) {
+    probe<"retained narrow copy took no more">();
+    return false;
+  }
+  hold(run, place, wish.page, objects, /*may_widen=*/true);
+  return true;
+}
+
+void CopyTable::hold(Run& run, Place place, PageId page, const ObjectSet& objects, bool may_widen) {
+  Entry& entry = run.entries[place];
+  const std::size_t room = capacity_ * ranges_per_entry / 2;  // The rest is for tracking at all.
+  const bool fits = HeldObjects::size_of(objects) <= limits::narrow_ranges && held_ < room &&
+                    entry.holder->held_ < room / 8;
+  if (objects.is_all() || (may_widen && !fits)) return widen(run, place, bit(page));
+  std::size_t growth = 0;  // It wraps if the set shrinks.
+  if (!run.narrow) {
+    run.narrow = std::make_unique<Narrow>();
+    held_ += narrow_load;
+  }
+  if ((entry.narrow & bit(page)) == 0) ++run.narrow->copies;
+  entry.narrow |= bit(page);
+  HeldObjects& held = run.held(page);
+  growth -= held.size();
+  held.set(place, objects);
+  growth += held.size();
+  held_ += growth;
+  entry.holder->held_ += growth;
+}
+
+void CopyTable::widen(Run& run, Place place, std::uint64_t pages) {
+  Entry& entry = run.entries[place];
+  pages &= entry.narrow;
+  if (pages == 0) return;
+  entry.narrow &= ~pages;
+  std::size_t freed = 0;
+  for (; pages != 0; pages &= pages - 1, --run.narrow->copies) {
+    HeldObjects& held = run.narrow->pages[std::countr_zero(pages)];
+    freed += held.size();
+    held.set(place, {});
+    freed -= held.size();
+  }
+  entry.holder->held_ -= freed;
+  held_ -= freed + (run.narrow->copies == 0 ? narrow_load : 0);
+  if (run.narrow->copies == 0) run.narrow.reset();
 }
 
 std::optional<CopyTable::Place> CopyTable::place_for(Holder& holder, RunIndex index, Run& run) {
@@ -172,7 +263,8 @@ std::optional<CopyTable::Place> CopyTable::place_for(Holder& holder, RunIndex in
   }
   // No session may take more than an eighth of the table, and the last quarter is for writers.
   const std::size_t room = capacity_ - (holder.role_ == Role::read_only ? capacity_ / 4 : 0);
-  if (size_ + run_load * runs_ >= room || holder.runs_.size() > capacity_ / 8) {
+  const std::size_t load = size_ + (run_load * runs_) + (held_ / ranges_per_entry);
+  if (load >= room || holder.runs_.size() > capacity_ / 8) {
     probe<"copy table full">();
     return std::nullopt;
   }
@@ -234,6 +326,7 @@ bool CopyTable::remove(const Holder& holder, RunIndex index, Place& place, std::
   Run& run = run_in(shard, index);
   run.find(holder, place);
   run.entries.at(place).retained &= ~pages;
+  widen(run, place, pages);
   run.cached[place] &= ~pages;
   if (run.cached[place] != 0) return false;
   run.remove(place);
@@ -242,8 +335,8 @@ bool CopyTable::remove(const Holder& holder, RunIndex index, Place& place, std::
   return true;
 }
 
-CopyTable::Contest CopyTable::contest(std::span<const PageId> pages, SessionId writer,
-                                      std::size_t most) {
+CopyTable::Contest CopyTable::contest(std::span<const PageId> pages, std::span<const Redo> parts,
+                                      SessionId writer, std::size_t most) {
   Contest contest;
   const auto has_room = [&] { return contest.pages + contest.demoted.size() < most; };
   pages = pages.first(std::min(pages.size(), most));
@@ -252,9 +345,10 @@ CopyTable::Contest CopyTable::contest(std::span<const PageId> pages, SessionId w
     Shard& shard = shard_of(index);
     const Latched latched(shard.latch);
     Run& run = run_in(shard, index);
+    run.warm_held(bits_of(some) & run.ever_retained);
     std::size_t taken = 0;
     for (; taken < some.size() && has_room(); ++taken, ++contest.pages) {
-      demote(run, some[taken], writer, contest);
+      demote(run, some[taken], parts, writer, contest);
     }
     const std::uint64_t bits = bits_of(some.first(taken));
     if ((run.contests.above_zero() & bits) != 0) probe<"page contested twice at once">();
@@ -263,16 +357,19 @@ CopyTable::Contest CopyTable::contest(std::span<const PageId> pages, SessionId w
   return contest;
 }
 
-void CopyTable::demote(Run& run, PageId page, SessionId writer, Contest& contest) {
+void CopyTable::demote(Run& run, PageId page, std::span<const Redo> parts, SessionId writer,
+                       Contest& contest) {
   if ((run.ever_retained & bit(page)) == 0) return;
   run.ever_retained &= ~bit(page);
-  for (Entry& entry : run.entries) {
+  const PageRedo* redo = redo_for(page, parts);
+  for (Place place = 0; place < run.entries.size(); ++place) {
+    Entry& entry = run.entries[place];
     if ((entry.retained & bit(page)) == 0) continue;
-    if (entry.holder->id == writer) {
+    if ((redo != nullptr && !run.holds_any(place, *redo)) || entry.holder->id == writer) {
       run.ever_retained |= bit(page);
     } else {
       entry.retained &= ~bit(page);
-      contest.demoted.push_back({page, entry.holder->id});
+      contest.demoted.push_back({page, entry.holder->id, redo});
     }
   }
 }
@@ -304,13 +401,13 @@ bool CopyTable::is_contested(PageId page) {
 // once.
 class CopyTable::Publication {
  public:
-  Publication(Run& run, std::span<const PageRedo> redos, SessionId writer)
-      : first_(run.index * run_pages), redos_(redos) {
+  Publication(CopyTable& table, Run& run, std::span<const PageRedo> redos, SessionId writer)
+      : table_(table), run_(run), redos_(redos) {
     for (const PageRedo& redo : redos) {
       changed_ |= bit(redo.page);
       notices_[redo.page % run_pages] = {&redo};
     }
-    if ((run.ever_cached & changed_) != 0) find_holders(run, writer);
+    if ((run.ever_cached & changed_) != 0) find_holders(writer);
   }
 
   // Chooses the pages whose notices name objects.
@@ -329,57 +426,98 @@ class CopyTable::Publication {
   }
 
   void post(CommitNumber commit) {
-    for (const auto [entry, cached] : others_) {
-      check((entry->retained & changed_) == 0, "N4: a page changes under no retained lock");
-      Mailbox& mailbox = entry->holder->mailbox;
+    for (const auto [place, reached] : others_) {
+      const Entry& entry = run_.entries[place];
+      check((entry.retained & reached) == 0, "N4: an object changes under no retained lock");
+      Mailbox& mailbox = entry.holder->mailbox;
       std::uint64_t tracked = 0;
-      if (const std::uint64_t pages = *cached & named_; pages != 0) {
+      if (const std::uint64_t pages = reached & named_; pages != 0) {
         if (!std::has_single_bit(pages)) probe<"several notices posted at once">();
         tracked = mailbox.post_notices(notices_, pages, commit);
       }
-      if (const std::uint64_t pages = *cached & changed_ & ~named_; pages != 0) {
+      if (const std::uint64_t pages = reached & ~named_; pages != 0) {
         ++steps_taken;
-        mailbox.post_changes(first_, pages, commit);
+        mailbox.post_changes(run_.index * run_pages, pages, commit);
       }
-      if (const std::uint64_t lost = *cached & changed_ & ~tracked) *cached &= ~lost;
+      teach(place, tracked);
+      if (const std::uint64_t lost = reached & ~tracked) {
+        table_.widen(run_, place, lost);
+        run_.cached[place] &= ~lost;
+      }
     }
   }
 
  private:
   struct Other {
-    const Entry* entry;
-    std::uint64_t* cached;
+    Place place;
+    std::uint64_t reached;  // The pages of which it holds something that has changed.
   };
 
-  void find_holders(Run& run, SessionId writer) {
+  void find_holders(SessionId writer) {
+    run_.warm_held(changed_);
     std::uint64_t by_any = 0;
     const std::uint64_t changed = changed_;
-    for (const Entry* entry = run.entries.data(); std::uint64_t& cached : run.cached) {
+    for (Place place = 0; const std::uint64_t cached : run_.cached) {
       by_any |= cached;
       if ((cached & changed) != 0) {
-        warm_one(*entry);
-        others_.push_back({entry, &cached});
+        warm_one(run_.entries[place]);
+        others_.push_back({place, cached & changed});
       }
-      ++entry;
+      ++place;
     }
-    for (const Other& other : others_) other.entry->holder->mailbox.warm();
-    run.ever_cached = by_any;
-    steps_taken += run.entries.size() / entries_per_step;
-    const auto own = std::ranges::find(others_, writer,
-                                       [](const Other& other) { return other.entry->holder->id; });
+    run_.ever_cached = by_any;
+    steps_taken += run_.entries.size() / entries_per_step;
+    if (run_.narrow) spare_narrow_copies(writer);
+    for (const Other& other : others_) holder_of(other).mailbox.warm();
+    const auto own =
+        std::ranges::find(others_, writer, [&](const Other& other) { return holder_of(other).id; });
     if (own != others_.end()) others_.erase(own);
-    for (const Other& other : others_) other.entry->holder->mailbox.warm_queue();
+    for (const Other& other : others_) holder_of(other).mailbox.warm_queue();
+  }
+
+  void spare_narrow_copies(SessionId writer) {
+    for (Other& other : others_) {
+      const std::uint64_t narrow = other.reached & run_.entries[other.place].narrow;
+      if (narrow != 0 && holder_of(other).id == writer) teach(other.place, narrow);
+      for (std::uint64_t pages = narrow; pages != 0; pages &= pages - 1) {
+        const PageRedo& redo = *notices_[std::countr_zero(pages)].redo;
+        if (run_.holds_any(other.place, redo)) continue;
+        probe<"narrow copy spared a notice">();
+        other.reached &= ~bit(redo.page);
+      }
+    }
+    const auto spared = std::ranges::remove(others_, 0, &Other::reached);
+    others_.erase(spared.begin(), spared.end());
+  }
+
+  // N18: these copies will take the commit's redo, or may.
+  void teach(Place place, std::uint64_t pages) {
+    const Entry& entry = run_.entries[place];
+    for (pages &= entry.narrow; pages != 0; pages &= pages - 1) {
+      const PageRedo& redo = *notices_[std::countr_zero(pages)].redo;
+      ObjectSet objects = run_.held(redo.page).of(place);
+      if (!redo.clears && objects.contains(redo.objects)) continue;
+      objects.add(replaced_by(redo));
+      // N19: another writer may have found that it need not call this copy back.
+      const bool relied_on = (entry.retained & run_.contests.above_one() & bit(redo.page)) != 0;
+      table_.hold(run_, place, redo.page, objects, /*may_widen=*/!relied_on);
+    }
+  }
+
+  [[nodiscard]] Holder& holder_of(const Other& other) const {
+    return *run_.entries[other.place].holder;
   }
 
   void count_holders() {
-    for (const auto [entry, cached] : others_) {
-      for (std::uint64_t pages = *cached & changed_; pages != 0; pages &= pages - 1) {
+    for (const Other& other : others_) {
+      for (std::uint64_t pages = other.reached; pages != 0; pages &= pages - 1) {
         ++notices_[std::countr_zero(pages)].holders;
       }
     }
   }
 
-  PageId first_;
+  CopyTable& table_;
+  Run& run_;
   std::span<const PageRedo> redos_;
   std::uint64_t changed_ = 0;
   std::uint64_t named_ = 0;
@@ -399,7 +537,7 @@ CopyTable::OutdatedPages CopyTable::publish(std::span<const PageRedo> redos, Com
     }
     run.writer = writer;
     run.written = now;
-    Publication publication(run, some, writer);
+    Publication publication(*this, run, some, writer);
     publication.spend(budget, outdated);
     publication.post(commit);
   });

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "coherence/churn.hpp"
+#include "coherence/held_objects.hpp"
 #include "coherence/mailbox.hpp"
 #include "coherence/page_counts.hpp"
 #include "model/role.hpp"
@@ -34,6 +35,7 @@ class Holder {
   const Role role_;
   std::atomic<PageId> slow_page_ = 0;
   std::atomic<Time> distrusted_until_ = Time::min();
+  std::atomic<std::size_t> held_ = 0;  // What its narrow copies take of the table.
   Latch latch_;
   // For each run that it has an entry in, where that was last seen.
   HashMap<std::uint32_t, std::uint32_t> runs_ STRAKE_GUARDED_BY(latch_);
@@ -41,21 +43,25 @@ class Holder {
 };
 
 // The directory for cache coherence: which sessions cache all or part of which pages. Clients tend
-// to cache neighbouring pages, so it has one entry for each session and run of 64 pages, with two
-// bits a page. Thread-safe.
+// to cache neighbouring pages, so it has one entry for each session and run of 64 pages, with three
+// bits a page. Of a *narrow* copy it also knows which objects that holds. Any other copy counts as
+// holding all of its page. Thread-safe.
 //
-// 1. A tracked copy gets a notice of every commit to its page by another session (N3).
-// 2. No other session retains a page from contest() until the commit's notices are posted (N4).
+// 1. A tracked copy gets a notice of each commit by another session to an object that it holds.
+// 2. No other session retains a commit's objects from contest() until its notices are posted (N4).
+// 3. A narrow copy holds all that its client can have learnt since the copy was last evicted (N18).
 class CopyTable {
  public:
   struct Wish {
     PageId page = 0;
     protocol::Keep keep = protocol::Keep::no;
-    Standing* standing = nullptr;  // Where the answer goes.
+    protocol::PageReply* reply = nullptr;            // The answer goes there.
+    const protocol::PageRequest* request = nullptr;  // If the client named the page.
   };
   struct Copy {
     PageId page = 0;
     SessionId holder = 0;
+    const PageRedo* redo = nullptr;  // Null if the server is yet to write it.
   };
   struct Contest {
     std::size_t pages = 0;
@@ -80,27 +86,30 @@ class CopyTable {
   // Forgets up to `budget` of a holder's runs, deducting them. Says whether all are gone.
   bool forget(Holder& holder, std::size_t& budget);
 
-  // Bars new retained copies of the first of `pages`, which ascend, and demotes other sessions'.
-  // It goes on until pages and demoted copies come to `most`.
-  [[nodiscard]] Contest contest(std::span<const PageId> pages, SessionId writer, std::size_t most);
+  // Bars new retained copies of the first of `pages`, which ascend, and demotes those of other
+  // sessions that hold what `parts` change. It goes on until pages and demoted copies come to
+  // `most`.
+  [[nodiscard]] Contest contest(std::span<const PageId> pages, std::span<const Redo> parts,
+                                SessionId writer, std::size_t most);
   // For a page that is contested: it takes one more settle().
   void prolong_contest(PageId page);
   // Ends one contest of each. A page is barred until all of its contests have ended.
   void settle(std::span<const PageId> pages);
   [[nodiscard]] bool is_contested(PageId page);
 
-  // Posts notices to every other session with a copy of those pages, which ascend and are
-  // contested, and deducts them from `budget`. Once that is spent it takes only a step for each
-  // run and holder: the notices name no objects, so the copies are tracked no more.
+  // Posts notices to every other session that holds what has changed of those pages, which ascend
+  // and are contested, and deducts them from `budget`. Once that is spent it takes only a step for
+  // each run and holder: the notices name no objects, so the copies are tracked no more.
   [[nodiscard]] OutdatedPages publish(std::span<const PageRedo> redos, CommitNumber commit,
                                       SessionId writer, std::size_t& budget, Time now);
 
   [[nodiscard]] std::size_t size() const { return size_; }
+  // What narrow copies take, in ranges of objects.
+  [[nodiscard]] std::size_t held_ranges() const { return held_; }
 
  private:
   using RunIndex = std::uint32_t;
-
-  using Place = std::uint32_t;
+  using Place = HeldObjects::Place;
 
   static constexpr PageId run_pages = 64;
   static constexpr std::size_t shard_count = 1024;
@@ -109,6 +118,7 @@ class CopyTable {
   static constexpr std::size_t crowd = 16;
   // A run takes about three times the memory of one of its entries.
   static constexpr std::size_t run_load = 3;
+  static constexpr std::size_t ranges_per_entry = 8;   // Of narrow copies, in the same memory.
   static constexpr std::size_t entries_per_step = 32;  // That are only looked at.
   // How long others' writes count against a holder that is distrusted.
   static constexpr Duration long_unrest = std::chrono::minutes(1);
@@ -116,7 +126,15 @@ class CopyTable {
   struct Entry {
     Holder* holder = nullptr;  // Null if its place is vacant.
     std::uint64_t retained = 0;
+    std::uint64_t narrow = 0;
   };
+
+  // Of the narrow copies in one run.
+  struct Narrow {
+    std::array<HeldObjects, run_pages> pages;
+    std::size_t copies = 0;
+  };
+  static constexpr std::size_t narrow_load = sizeof(Narrow) / sizeof(ObjectSet::Range);
 
   // Entries keep their places, so that a holder finds its own among hundreds at once, until most
   // of the places are vacant.
@@ -125,6 +143,7 @@ class CopyTable {
     std::vector<Entry> entries;
     std::vector<std::uint64_t> cached;  // For each entry. A commit goes through all of these.
     std::vector<Place> vacant;
+    std::unique_ptr<Narrow> narrow;  // While it has such copies.
     PageCounts contests;
     std::uint64_t ever_retained = 0;  // Since the page was last contested.
     std::uint64_t ever_cached = 0;    // Since a commit last found that nobody had the page.
@@ -137,6 +156,10 @@ class CopyTable {
     // The holder has an entry. This corrects `place` if that has moved.
     void find(const Holder& holder, Place& place) const;
     void remove(Place place);
+    [[nodiscard]] HeldObjects& held(PageId page) const { return narrow->pages[page % run_pages]; }
+    [[nodiscard]] bool holds_any(Place place, const PageRedo& redo) const;
+    // Starts the memory misses of holds_any().
+    void warm_held(std::uint64_t pages) const;
   };
 
   struct alignas(64) Shard {
@@ -176,7 +199,17 @@ class CopyTable {
   // Makes it if need be.
   [[nodiscard]] Run& run_in(Shard& shard, RunIndex index) STRAKE_REQUIRES(shard.latch);
   void drop_if_unused(Shard& shard, const Run& run) STRAKE_REQUIRES(shard.latch);
-  static void demote(Run& run, PageId page, SessionId writer, Contest& contest);
+  static void demote(Run& run, PageId page, std::span<const Redo> parts, SessionId writer,
+                     Contest& contest);
+
+  // These three are called under the run's latch. The first adds what a reply will teach a narrow
+  // copy, as a new one is if its client asked for a part. It says whether the copy may take the
+  // reply.
+  [[nodiscard]] bool learn(Run& run, Place place, const Wish& wish);
+  // The copy becomes narrow, or stays so, unless `objects` are too many and `may_widen`.
+  void hold(Run& run, Place place, PageId page, const ObjectSet& objects, bool may_widen);
+  // These copies count as holding all of their pages again.
+  void widen(Run& run, Place place, std::uint64_t pages);
 
   void track_in_run(Holder& holder, std::span<const Wish> wishes, CommitNumber state, Time now)
       STRAKE_REQUIRES(holder.latch_);
@@ -195,6 +228,7 @@ class CopyTable {
   std::vector<Shortcut> shortcuts_{shortcut_count};
   alignas(64) std::atomic<std::size_t> size_ = 0;  // Entries.
   std::atomic<std::size_t> runs_ = 0;
+  std::atomic<std::size_t> held_ = 0;
 };
 
 }  // namespace strake::coherence

@@ -204,10 +204,12 @@ bool Mailbox::ask_for_answer(Time now) {
   return true;
 }
 
-std::optional<Mailbox::Recall> Mailbox::post_recall(PageId page, Time now) {
+std::optional<Mailbox::Recall> Mailbox::post_recall(PageId page, const PageRedo* redo, Time now) {
+  const bool names = redo != nullptr && redo->objects.ranges().size() <= few_ranges;
+  protocol::PageObjects recall{page, names ? redo->changed() : ObjectSet::all()};
   const Latched latched(latch_);
   // Whether or not it is waited for, the holder hears of this no later than of its next renewal.
-  if (open_) notices_.recalled.push_back(page);
+  if (open_) notices_.recalled.push_back(std::move(recall));
   if (read_lease_end_ <= now) return std::nullopt;
   awaited_ = sent_ + 1;
   return Recall{awaited_, read_lease_end_, std::exchange(notices_.answer, open_)};

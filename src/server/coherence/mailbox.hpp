@@ -117,8 +117,9 @@ class Mailbox {
   // Has the client answer at once, which measures its round trip. Says whether that is news: it is
   // not while such an answer is awaited.
   bool ask_for_answer(Time now);
-  // N4. Nothing if the read lease has ended, so that there is no answer to wait for.
-  [[nodiscard]] std::optional<Recall> post_recall(PageId page, Time now);
+  // N4. `redo` may be null. Nothing if the read lease has ended, so that there is no answer to wait
+  // for.
+  [[nodiscard]] std::optional<Recall> post_recall(PageId page, const PageRedo* redo, Time now);
   // N14: turns an update into a view of the visible state.
   void overrule(Key key, protocol::Failure failure, Time now);
 

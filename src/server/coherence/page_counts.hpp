@@ -23,13 +23,16 @@ class PageCounts {
     while (!digits_.empty() && digits_.back() == 0) digits_.pop_back();
   }
 
-  [[nodiscard]] std::uint64_t above_zero() const {
+  [[nodiscard]] std::uint64_t above_zero() const { return any_digit_from(0); }
+  [[nodiscard]] std::uint64_t above_one() const { return any_digit_from(1); }
+
+ private:
+  [[nodiscard]] std::uint64_t any_digit_from(std::size_t digit) const {
     std::uint64_t pages = 0;
-    for (const std::uint64_t digit : digits_) pages |= digit;
+    for (; digit < digits_.size(); ++digit) pages |= digits_[digit];
     return pages;
   }
 
- private:
   SmallVector<std::uint64_t, 2> digits_;  // Binary, the lowest first.
 };
 

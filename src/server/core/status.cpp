@@ -34,7 +34,8 @@ Report::Report(const Parts& core, Time now)
                {"check_out_bytes", core.check_out_table.bytes()},
                {"watches", core.watches.size()},
                {"watch_lapses", core.watches.lapses()},
-               {"tracked_runs", core.copies.size()}} {
+               {"tracked_runs", core.copies.size()},
+               {"held_ranges", core.copies.held_ranges()}} {
   clients.reserve(core.sessions.connected().size());
   for (const auto& [id, session] : core.sessions.connected()) add_session(*session, now);
   add_waits(core.transactions, core.sessions, now);

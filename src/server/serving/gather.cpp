@@ -68,7 +68,7 @@ void warm_objects(const Item& item) {
   }
 }
 
-// Starts loading the objects. A client that will have three quarters of them is given the rest.
+// Starts loading the objects. A transaction that will have three quarters of them gets the rest.
 // Gives a size that their encoding has at least.
 std::size_t choose_objects(Item& item) {
   const PageView& image = *item.image;
@@ -86,7 +86,8 @@ std::size_t choose_objects(Item& item) {
   });
   const auto is_most = [&](std::uint64_t held) { return 4 * (count + held) >= 3 * image.count(); };
   // The first test spares a walk over the page's slots.
-  if (item.request.part && is_most(count_of(item.held)) && is_most(image.count_in(item.held))) {
+  if (item.request.part && !item.upkeep && is_most(count_of(item.held)) &&
+      is_most(image.count_in(item.held))) {
     item.to_send = ObjectSet::all().without(item.held);
   }
   return bytes;

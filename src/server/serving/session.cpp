@@ -185,18 +185,21 @@ void Session::track(const Gathering& gathering, protocol::Pages& pages) {
   const protocol::Fetch& fetch = gathering.fetch;
   SmallVector<coherence::CopyTable::Wish, 64> wishes;
   std::size_t sent = 0;
-  const auto wish = [&](protocol::PageReply& reply, protocol::Keep keep) {
+  const auto wish = [&](protocol::PageReply& reply, protocol::Keep keep,
+                        const protocol::PageRequest* request = nullptr) {
     if (reply.standing == protocol::Standing::withheld) return;
     sent += reply.covers.empty() ? 0 : 1;
     // Mending a page does not change its version, so no cache may keep what is left of it.
     if (keep != protocol::Keep::no && reply.content.whole()) {
-      wishes.push_back({reply.page, keep, &reply.standing});
+      wishes.push_back({reply.page, keep, &reply, request});
     }
   };
   for (std::size_t i = 0; i < pages.pages.size(); ++i) {
-    wish(pages.pages[i], fetch.bulk ? protocol::Keep::no : fetch.pages[i].keep);
+    wish(pages.pages[i], fetch.bulk ? protocol::Keep::no : fetch.pages[i].keep, &fetch.pages[i]);
   }
-  for (std::size_t i = 0; i < pages.upkeep.size(); ++i) wish(pages.upkeep[i], fetch.upkeep[i].keep);
+  for (std::size_t i = 0; i < pages.upkeep.size(); ++i) {
+    wish(pages.upkeep[i], fetch.upkeep[i].keep, &fetch.upkeep[i]);
+  }
   for (protocol::PageReply& reply : pages.reached) {
     const auto keep =
         reply.covers.is_all() ? protocol::Keep::retained_if_quiet : protocol::Keep::tracked;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.hpp"
+#include "engine/cache/footprint.hpp"
 #include "engine/cache/leaf_reads.hpp"
 #include "model/branch.hpp"
 #include "model/limits.hpp"
@@ -32,6 +33,10 @@ constexpr std::size_t bytes_for_a_redo = 64;  // Beyond its own.
 // They delay the fetch that they go with.
 constexpr std::size_t most_refreshes = 48;
 constexpr std::size_t most_ranges_refreshed = 1024;  // Of one page.
+// Narrowing a copy costs the two ends about as much as this many notices.
+constexpr unsigned notices_for_narrowing = 3;
+constexpr Duration between_narrowings = 10s;
+constexpr Duration lack_is_remembered = 30s;
 
 void count_up(std::uint8_t& count, unsigned most) { count += count < most ? 1 : 0; }
 
@@ -55,6 +60,38 @@ std::size_t bytes_of(std::size_t objects, const Part& copy) {
 // Whether they lie side by side, as objects do that were made to be used together.
 bool are_clustered(const ObjectSet& objects) {
   return count_of(objects) >= 2 * objects.ranges().size();
+}
+
+// Whether the program has read the copy, but none of these objects.
+bool is_stray(const ObjectSet& objects, const PageCache::Copy& copy) {
+  if (copy.used.empty() || count_of(objects) > limits::page / Page::footprint(0)) return false;
+  for (const auto [first, last] : objects.ranges()) {
+    for (std::uint64_t serial = first; serial <= last; ++serial) {
+      const auto one = static_cast<Serial>(serial);
+      // A read that has been outdated counts too, but not an object that has only just been made.
+      if (copy.used.may_contain(one) && copy.image.find(one)) return false;
+    }
+  }
+  return true;
+}
+
+bool may_narrow(const PageCache::Copy& copy, Time now) {
+  return copy.usage.asked_to_narrow < now - between_narrowings && !copy.used.empty() &&
+         !copy.used.is_crowded() && now >= copy.usage.busy_until;
+}
+
+// The server remembers each serial that a narrow copy has held, even once the object is erased.
+bool is_littered(const PageCache::Copy& copy) {
+  return copy.narrow && copy.known.ranges().size() > (2 * copy.image.count()) + 4;
+}
+
+// Says whether the copy had lately lacked all of them already.
+bool note_lack(Usage& usage, std::uint64_t objects, Time now) {
+  if (usage.lacked_since < now - lack_is_remembered) {
+    usage.lacked_since = now;
+    usage.lacked = 0;
+  }
+  return (objects & ~std::exchange(usage.lacked, usage.lacked | objects)) == 0;
 }
 
 Keep ask_to_retain(Usage& usage, Time now) {
@@ -81,7 +118,7 @@ bool count_notice(Usage& usage, Time now) {
 }
 
 Keep wish_for(Usage& usage, Time now) {
-  return usage.to_retain ? ask_to_retain(usage, now) : Keep::tracked;
+  return usage.to_retain && !usage.to_narrow ? ask_to_retain(usage, now) : Keep::tracked;
 }
 
 // What the change's redo took to send, or would have.
@@ -101,9 +138,25 @@ void CachePolicy::on_use(PageId page, Copy& copy, Time now, bool late) {
   if (usage.asked_to_retain < now - refusal_lasts) usage.refusals = 0;
   count_up(usage.credit, most_credit);
   count_up(usage.quiet_uses, long_streak);
+  if (is_littered(copy) && may_narrow(copy, now)) plan_to_narrow(page, usage, now);
   if (copy.standing != Standing::unretained) return;
   neighbourhoods_.on_use(page, now);
-  if (!usage.to_retain) consider_retaining(page, usage, usage.quiet_uses, now);
+  if (is_to_be_narrow(page, copy, now)) plan_to_narrow(page, usage, now);
+  if (!usage.to_retain) consider_retaining(page, copy, usage.quiet_uses, now);
+}
+
+void CachePolicy::note_uses(const Footprint& footprint) {
+  const auto note = [&](PageId page, const std::optional<Part>& part) {
+    Copy* copy = part ? cache_.find(page) : nullptr;
+    if (copy == nullptr) return;
+    const bool more =
+        std::exchange(copy->usage.read_more, false) || !copy->used.may_contain(part->used);
+    if (copy->usage.credit > 1)
+      neighbourhoods_.on_reread(page, footprint.key, more, footprint.began);
+    copy->used.add(part->used);
+  };
+  for (const auto& [page, part] : footprint.seen) note(page, part);
+  for (const auto& [page, hold] : footprint.holds) note(page, hold.part);
 }
 
 bool CachePolicy::on_want(std::span<const ObjectId> ids, bool alone) {
@@ -120,18 +173,22 @@ bool CachePolicy::on_want(std::span<const ObjectId> ids, bool alone) {
 
 void CachePolicy::on_fetched(const protocol::PageRequest& request, Copy& copy) {
   copy.usage.changed &= request.part ? ~bits_of(request.objects) : 0;
+  UsedSerials wanted;
+  wanted.add(request.objects);
+  copy.usage.read_more |= !copy.used.may_contain(wanted);
 }
 
-void CachePolicy::consider_retaining(PageId page, Usage& usage, unsigned uses, Time now) {
-  usage.to_retain = deserves_retaining(page, usage, uses, now);
+void CachePolicy::consider_retaining(PageId page, Copy& copy, unsigned uses, Time now) {
+  Usage& usage = copy.usage;
+  usage.to_retain = deserves_retaining(page, copy, uses, now);
   if (usage.to_retain && to_retain_.size() < 16 * limits::upkeep_per_fetch) {
     to_retain_.push_back(page);
   }
 }
 
-bool CachePolicy::deserves_retaining(PageId page, const Usage& usage, unsigned uses,
-                                     Time now) const {
-  if (uses < 2U << usage.refusals) return false;
+bool CachePolicy::deserves_retaining(PageId page, const Copy& copy, unsigned uses, Time now) const {
+  const Usage& usage = copy.usage;
+  if (uses < 2U << usage.refusals || is_to_be_narrow(page, copy, now)) return false;
   if (uses >= long_streak) return true;
   // Debt only delays it: nothing is earned until all that a transaction reads is retained.
   if (account_.in_debt() && uses < 4U << usage.refusals) return false;
@@ -139,16 +196,96 @@ bool CachePolicy::deserves_retaining(PageId page, const Usage& usage, unsigned u
          (account_.thrives() && !neighbourhoods_.is_worked_on(page, now));
 }
 
-void CachePolicy::on_recall(PageId page, Time now) {
-  if (Copy* copy = cache_.find(page)) copy->usage.recalled = true;
+bool CachePolicy::is_to_be_narrow(PageId page, const Copy& copy, Time now) const {
+  return copy.usage.to_narrow ||
+         (!copy.narrow && neighbourhoods_.is_interleaved(page) && may_narrow(copy, now));
+}
+
+void CachePolicy::plan_to_narrow(PageId page, Usage& usage, Time now) {
+  usage.asked_to_narrow = now;
+  if (!std::exchange(usage.to_narrow, true)) to_narrow_.push_back(page);
+}
+
+// One page at a time would take as long as it takes others to write each.
+void CachePolicy::plan_to_narrow_around(PageId page, Time now) {
+  probe<"neighbourhood found interleaved">();
+  const PageId first = page / neighbours * neighbours;
+  for (PageId next = first; next - first < neighbours; ++next) {
+    Copy* copy = cache_.find(next);
+    if (copy == nullptr || copy->usage.to_narrow || (copy->narrow && copy->tracked())) continue;
+    if (may_narrow(*copy, now)) {
+      plan_to_narrow(next, copy->usage, now);
+      copy->usage.to_retain = !account_.in_debt();
+    } else if (copy->standing == Standing::retained && copy->used.empty()) {
+      if (!std::exchange(copy->usage.to_untrack, true)) to_untrack_.push_back(next);
+    }
+  }
+}
+
+void CachePolicy::narrow_planned(std::span<const protocol::PageRequest> named,
+                                 CommitNumber horizon) {
+  std::size_t room = limits::upkeep_per_fetch / 2;
+  std::erase_if(to_narrow_, [&](PageId page) {
+    if (room == 0) return false;
+    Copy* copy = cache_.find(page);
+    if (copy == nullptr || !copy->usage.to_narrow) return true;
+    if (std::ranges::count(named, page, &protocol::PageRequest::page) > 0) return false;
+    --room;
+    copy->usage.to_narrow = false;
+    copy->usage.to_retain |= copy->standing == Standing::retained;
+    copy->usage.to_retain &= cache_.narrow(page, *copy, horizon);
+    copy->usage.strays = 0;
+    return true;
+  });
+}
+
+bool CachePolicy::note_strays(const protocol::Change& change, Copy& copy, Time now) {
+  if (copy.used.empty()) return false;
+  const bool stray = is_stray(change.objects, copy);
+  if (neighbourhoods_.on_notice(change.page, stray, now)) plan_to_narrow_around(change.page, now);
+  if (!stray) return false;
+  count_up(copy.usage.strays, notices_for_narrowing);
+  if (copy.usage.strays == notices_for_narrowing && neighbourhoods_.is_settled(change.page) &&
+      may_narrow(copy, now)) {
+    plan_to_narrow(change.page, copy.usage, now);
+  }
+  return copy.usage.to_narrow;
+}
+
+bool CachePolicy::is_cured_by_narrowing(const protocol::PageObjects& recall, const Copy& copy,
+                                        Time now) const {
+  if (copy.narrow || !(copy.usage.to_narrow || may_narrow(copy, now))) return false;
+  // A program is likelier to look up other keys of a leaf than to read other objects of a page.
+  const bool reads_the_same = is_tree_node(copy.image) ? neighbourhoods_.is_settled(recall.page)
+                                                       : !neighbourhoods_.is_explored(recall.page);
+  return reads_the_same && is_stray(recall.objects, copy);
+}
+
+bool CachePolicy::on_recall(const protocol::PageObjects& recall, Time now) {
+  const PageId page = recall.page;
+  Copy* copy = cache_.find(page);
+  if (copy != nullptr && is_cured_by_narrowing(recall, *copy, now)) {
+    neighbourhoods_.take_for_interleaved(page, now);
+    count_up(copy->usage.strays, notices_for_narrowing);
+    if (!copy->usage.to_narrow) plan_to_narrow_around(page, now);
+    narrows_at_once_ = true;  // The answer then gives up the rest, before they are called back.
+    return true;
+  }
+  // It crossed the eviction that narrowed it.
+  if (copy != nullptr && copy->narrow && !copy->tracked() && is_stray(recall.objects, *copy)) {
+    return true;
+  }
+  if (copy != nullptr) copy->usage.recalled = true;
   // If a second writer has come to where one was at work, the other pages there would be called
   // back one by one.
-  if (!neighbourhoods_.is_worked_on(page, now)) return;
+  if (!neighbourhoods_.is_worked_on(page, now)) return false;
   const PageId first = page / neighbours * neighbours;
   if (to_release_.empty() || to_release_.back() != first) to_release_.push_back(first);
+  return false;
 }
 
 void CachePolicy::on_change(const protocol::Change& change, Copy& copy, Time now) {
+  if (note_strays(change, copy, now)) return;
   const bool hit = copy.known.overlap(change.objects).has_value();
   neighbourhoods_.on_change(change, now);
   Usage& usage = copy.usage;
@@ -166,6 +303,7 @@ void CachePolicy::on_change(const protocol::Change& change, Copy& copy, Time now
   redo_accounts_.on_change(change.page, cost_of_redo(change, copy));
   if (hit) usage.changed |= bits_of(change.objects);
   const bool loses = hit && !has_redo;
+  if (loses && copy.narrow) note_lack(usage, bits_of(change.objects), now);
 
   // The pages of large objects are fetched only when they are wanted.
   const bool is_read = hit && redo_accounts_.is_in_credit(change.page);
@@ -183,7 +321,7 @@ void CachePolicy::on_change(const protocol::Change& change, Copy& copy, Time now
     neighbourhoods_.on_loss(change.page, now);  // So a first fetch goes on naming, and locking, it.
   }
   // One that paid for its callback is retained again before its next use.
-  if (was_retained && account_.thrives()) consider_retaining(change.page, usage, quiet_uses, now);
+  if (was_retained && account_.thrives()) consider_retaining(change.page, copy, quiet_uses, now);
 }
 
 void CachePolicy::on_merge(Copy& copy, Time now) {
@@ -201,6 +339,7 @@ void CachePolicy::untrack_idle(CommitNumber horizon) {
     refreshes_.cancel(page);
   }
   to_untrack_.clear();
+  if (std::exchange(narrows_at_once_, false)) narrow_planned({}, horizon);
   for (const PageId first : std::exchange(to_release_, {})) {
     for (PageId page = first; page - first < neighbours; ++page) {
       Copy* copy = cache_.find(page);
@@ -209,6 +348,14 @@ void CachePolicy::untrack_idle(CommitNumber horizon) {
       cache_.release(page, *copy, horizon);
     }
   }
+}
+
+// An object that the program reads once, beside some that it has read before, may be another's. Its
+// writer would call the copy back, with all the rest.
+bool CachePolicy::takes_in(const protocol::PageRequest& request, Copy& copy, Time now) {
+  const ObjectSet lacking = request.objects.without(copy.known);
+  return lacking.empty() || neighbourhoods_.is_explored(request.page) ||
+         note_lack(copy.usage, bits_of(lacking), now);
 }
 
 Keep CachePolicy::keep_for(const protocol::PageRequest& request, Copy* copy, Time now,
@@ -220,11 +367,18 @@ Keep CachePolicy::keep_for(const protocol::PageRequest& request, Copy* copy, Tim
   if (refreshes_.on_miss(request)) neighbourhoods_.on_loss(request.page, now);
   Usage& usage = copy->usage;
   if (now < usage.busy_until) return Keep::no;
+  // A transaction that comes back for the whole page is at work there.
+  const bool may_glance = usage.credit > (in_use ? 1 : 0) && (request.part || !usage.read_more);
+  if (copy->narrow && copy->tracked() && may_glance && !account_.in_debt() &&
+      !takes_in(request, *copy, now)) {
+    probe<"glance kept out of a narrow copy">();
+    return Keep::no;
+  }
   // Once it has settled, a page that comes by two fetches of one transaction is mostly a glance.
   const bool counts = !in_use || (stays && !account_.has_settled());
   const unsigned uses = usage.quiet_uses + (counts ? 1 : 0);
-  const bool retain = copy->standing != Standing::retained &&
-                      (usage.to_retain || deserves_retaining(request.page, usage, uses, now));
+  const bool retain = copy->standing != Standing::retained && !usage.to_narrow &&
+                      (usage.to_retain || deserves_retaining(request.page, *copy, uses, now));
   return retain ? ask_to_retain(usage, now) : Keep::tracked;
 }
 
@@ -249,13 +403,21 @@ void CachePolicy::add_requests(protocol::Fetch& fetch, Time now) {
   for (; !to_retain_.empty() && requests.size() < limits::upkeep_per_fetch; to_retain_.pop_back()) {
     Copy* copy = cache_.find(to_retain_.back());
     if (copy == nullptr || !copy->tracked() || !copy->usage.to_retain) continue;
+    if (copy->usage.to_narrow) continue;
     requests.push_back({to_retain_.back(), {}, true, ask_to_retain(copy->usage, now)});
   }
   while (requests.size() < limits::upkeep_per_fetch) {
     const auto page = cache_.take_unconfirmed();
     if (!page) break;
     probe<"untracked copy confirmed">();
-    requests.push_back({*page, {}, true, wish_for(cache_.find(*page)->usage, now)});
+    Copy& copy = *cache_.find(*page);
+    requests.push_back({*page, {}, true, wish_for(copy.usage, now)});
+    if (!copy.narrow || copy.usage.asked_to_narrow < now - between_narrowings) continue;
+    // It has just been narrowed, and so will not take the notices that come with the reply.
+    requests.back().objects = copy.known;
+    if (is_tree_node(copy.image)) {
+      for (protocol::Seek& seek : fetch.seeks) seek.whole_leaf = false;
+    }
   }
 }
 

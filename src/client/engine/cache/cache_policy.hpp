@@ -14,6 +14,7 @@ namespace strake::client {
 //   what changes near it is soon read   tracked, and kept whole by the redo that notices carry
 //   changed more often than it is used  untracked, so that writers no longer send notices of it
 //   changed many times for each use     for a while, not tracked even when it is fetched
+//   others write what it does not read  narrow: it holds, and hears of, only what has been read
 class CachePolicy {
  public:
   using Copy = PageCache::Copy;
@@ -27,7 +28,10 @@ class CachePolicy {
   bool on_want(std::span<const ObjectId> ids, bool alone);
   // The reply to this request has come, so its objects needed no redo.
   static void on_fetched(const protocol::PageRequest& request, Copy& copy);
-  void on_recall(PageId page, Time now);
+  // The transaction is about to let go of its parts.
+  void note_uses(const Footprint& footprint);
+  // Says whether narrowing will spare the connection such recalls.
+  bool on_recall(const protocol::PageObjects& recall, Time now);
   void on_callback() { to_release_all_ |= account_.on_callback(); }
   [[nodiscard]] bool take_wish_to_release_all() { return std::exchange(to_release_all_, false); }
   // Before the copy is outdated, or takes the change's redo.
@@ -48,13 +52,24 @@ class CachePolicy {
   // transaction has been counted among its users already.
   [[nodiscard]] protocol::Keep keep_for(const protocol::PageRequest& request, Copy* copy, Time now,
                                         bool in_use = false);
+  // For when a transaction first fetches, and has only the `named` pages in hand. A copy does not
+  // show what an open transaction has read of it.
+  void narrow_planned(std::span<const protocol::PageRequest> named, CommitNumber horizon);
   // Adds to the fetch's upkeep what is to go along with it, with no bases yet.
   void add_requests(protocol::Fetch& fetch, Time now);
 
  private:
-  [[nodiscard]] bool deserves_retaining(PageId page, const Usage& usage, unsigned uses,
+  [[nodiscard]] bool deserves_retaining(PageId page, const Copy& copy, unsigned uses,
                                         Time now) const;
-  void consider_retaining(PageId page, Usage& usage, unsigned uses, Time now);
+  void consider_retaining(PageId page, Copy& copy, unsigned uses, Time now);
+  [[nodiscard]] bool is_to_be_narrow(PageId page, const Copy& copy, Time now) const;
+  [[nodiscard]] bool is_cured_by_narrowing(const protocol::PageObjects& recall, const Copy& copy,
+                                           Time now) const;
+  // Says whether the copy is to be narrowed, so that the notice says nothing more about it.
+  bool note_strays(const protocol::Change& change, Copy& copy, Time now);
+  void plan_to_narrow(PageId page, Usage& usage, Time now);
+  void plan_to_narrow_around(PageId page, Time now);
+  [[nodiscard]] bool takes_in(const protocol::PageRequest& request, Copy& copy, Time now);
 
   PageCache& cache_;
   Neighbourhoods neighbourhoods_;
@@ -63,6 +78,8 @@ class CachePolicy {
   RedoAccounts redo_accounts_;
   std::vector<PageId> to_retain_;
   std::vector<PageId> to_untrack_;
+  std::vector<PageId> to_narrow_;
+  bool narrows_at_once_ = false;
   std::vector<PageId> to_release_;  // The first pages of neighbourhoods.
   bool to_release_all_ = false;
 };

@@ -1,4 +1,6 @@
 #pragma once
+#include <array>
+
 #include "base/containers.hpp"
 #include "model/limits.hpp"
 #include "protocol/replies.hpp"
@@ -16,7 +18,20 @@ class Neighbourhoods {
   void on_loss(PageId page, Time now) { record_for(page, now).uses_since_loss = 0; }
   // Of a copy that is tracked and not retained, by the transaction that began then.
   void on_use(PageId page, Time began);
+  // A transaction has read a copy that had been used before, and `more` of it than any had. It
+  // counts once for each value of that.
+  void on_reread(PageId page, protocol::Key reader, bool more, Time now);
+  // Of a notice, which is `stray` if it names nothing that the program has read. Says whether the
+  // neighbourhood has now proved to be interleaved.
+  [[nodiscard]] bool on_notice(PageId page, bool stray, Time now);
+  void take_for_interleaved(PageId page, Time now);
 
+  // Whether the program keeps reading the same objects there.
+  [[nodiscard]] bool is_settled(PageId page) const;
+  // Whether it keeps coming to objects there that are new to it.
+  [[nodiscard]] bool is_explored(PageId page) const;
+  // Whether others write objects there that lie among the program's own, and seldom those.
+  [[nodiscard]] bool is_interleaved(PageId page) const;
   // Whether two commits have lately changed it.
   [[nodiscard]] bool is_restless(PageId page, Time now) const;
   // Whether a commit has lately changed several of its pages. Fewer are a mere correction, as to a
@@ -34,6 +49,11 @@ class Neighbourhoods {
     Time last_use = Time::min();
     unsigned pages_changed = 0;  // By the last commit.
     unsigned uses_since_loss = 0;
+    Time last_read = Time::min();
+    std::array<protocol::Key, 2> last_readers{};  // Of the same objects, and of more.
+    int sameness = 0;  // Rises while transactions read what has been read before.
+    int strays = 0;    // Rises while notices are stray.
+    bool interleaved = false;
   };
 
   [[nodiscard]] Record& record_for(PageId page, Time now);

@@ -4,13 +4,26 @@
 
 #include "base/codec.hpp"
 #include "base/probe.hpp"
-#include "engine/cache/footprint.hpp"
+#include "engine/cache/leaf_reads.hpp"
+#include "model/branch.hpp"
+#include "model/limits.hpp"
 
 namespace strake::client {
 namespace {
 
 // With the table's spare room, and the allocator's.
 constexpr std::size_t bookkeeping = 2 * sizeof(PageCache::Copy);
+
+// Those in the image, whether or not they are outdated.
+ObjectSet objects_read(const PageCache::Copy& copy) {
+  ObjectSet read;
+  if (is_tree_node(copy.image)) read.add(tree::header_serial);  // Each lookup asks if it has one.
+  for (std::size_t index = 0; index < copy.image.count(); ++index) {
+    if (const Serial serial = copy.image.serial(index); copy.used.may_contain(serial))
+      read.add(serial);
+  }
+  return read;
+}
 
 }  // namespace
 
@@ -38,6 +51,7 @@ PageCache::Copy* PageCache::merge(const protocol::PageReply& reply, const Part& 
   bytes_ += copy.image.size();
   if (!reply.covers.empty()) copy.page_size = reply.size;
   copy.version = reply.version;
+  copy.narrow = reply.narrow;
   copy.standing = unseen_release_ != 0 ? Standing::unretained : reply.standing;  // N8
   advance_generation();
   return &copy;
@@ -73,6 +87,7 @@ void PageCache::set_image(Copy& copy, Page image) {
 void PageCache::rewrite(Copy& copy, Page image, const PageRedo& redo, CommitNumber commit) {
   set_image(copy, std::move(image));
   if (!copy.known.is_all()) copy.known.add(replaced_by(redo));
+  if (!redo.clears) copy.used.add(redo.objects);
   // The sum depends on others' adds too.
   if (redo.adds) copy.known = copy.known.without(added_to_by(redo));
   copy.version = commit;
@@ -154,30 +169,40 @@ void PageCache::release_all(protocol::MessageNumber number) {
   advance_generation();
 }
 
-void PageCache::note_uses(const Footprint& footprint) {
-  const auto note = [&](PageId page, const std::optional<Part>& part) {
-    if (Copy* copy = part ? find(page) : nullptr) copy->used.add(part->used);
-  };
-  for (const auto& [page, part] : footprint.seen) note(page, part);
-  for (const auto& [page, hold] : footprint.holds) note(page, hold.part);
+bool PageCache::narrow(PageId page, Copy& copy, CommitNumber horizon) {
+  ObjectSet kept = objects_read(copy);
+  if (4 * kept.ranges().size() > 3 * limits::narrow_ranges)
+    return false;  // It must be able to grow.
+  // If all of it has been read, it can lose only its knowledge of what is absent.
+  if (!copy.narrow && copy.usage.strays == 0 && copy.image.count_in(kept) == copy.image.count())
+    return false;
+  probe<"copy narrowed">();
+  if (copy.tracked()) untrack(page, copy, horizon);
+  unconfirmed_.push_back(page);
+  copy.used = {};
+  copy.used.add(kept);
+  keep_only(copy, kept.within(copy.known));
+  copy.narrow = true;
+  return true;
 }
 
 void PageCache::shrink(Copy& copy) {
-  ObjectSet kept;
+  const ObjectSet kept = objects_read(copy);
   std::size_t bytes = 0;
-  for (std::size_t index = 0; index < copy.image.count(); ++index) {
-    const Object object = copy.image[index];
-    const bool is_header = object.kind == Kind::internal && object.serial == tree::header_serial;
-    if (!is_header && !copy.used.may_contain(object.serial)) continue;
-    kept.add(object.serial);
+  copy.image.for_each_in(kept, [&](const Object& object) {
     bytes += Page::footprint(object.bytes.size()) + sizeof(ObjectSet::Range);
-  }
+  });
   if (4 * bytes >= 3 * copy.image.size()) return;
   probe<"copy shrunk to what was read">();
-  kept = kept.within(copy.known);
-  Page image = copy.image.select(kept);
-  bytes_ -= copy.image.size() - image.size();
-  copy.image = std::move(image);
+  keep_only(copy, kept.within(copy.known));
+}
+
+void PageCache::keep_only(Copy& copy, ObjectSet kept) {
+  if (copy.image.count_in(kept) < copy.image.count()) {
+    Page image = copy.image.select(kept);
+    bytes_ -= copy.image.size() - image.size();
+    copy.image = std::move(image);
+  }
   copy.known = std::move(kept);
   advance_generation();
 }

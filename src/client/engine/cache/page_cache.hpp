@@ -22,11 +22,14 @@ struct Footprint;
 //    lets the server send only what has changed.
 // 4. The server is told when a copy stops being tracked, and until it has heard, nothing that it
 //    sends of that page is cached (N8).
-// 5. No copy is a remnant, since a damaged page may be mended with no commit to say so.
+// 5. A tracked copy learns objects only from replies and from redo, as the server assumes (N18).
+// 6. No copy is a remnant, since a damaged page may be mended with no commit to say so.
 class PageCache {
  public:
   struct Copy : Part {
     Standing standing = Standing::untracked;
+    bool narrow =
+        false;  // The server knows which objects it holds, or will when it next tracks it.
     bool referenced = false;
     bool spared = false;  // By the clock, since it was last referenced.
     CommitNumber version = 0;
@@ -77,8 +80,10 @@ class PageCache {
   void release(PageId page, Copy& copy, CommitNumber horizon);
   // Gives them all up, as message `number` tells the server. The copies stay tracked.
   void release_all(protocol::MessageNumber number);
-  // The transaction is about to let go of its parts.
-  void note_uses(const Footprint& footprint);
+  // Shrinks the copy to the objects that have been read, and has the next fetch confirm it as a
+  // narrow one. Says whether it has: it does not if they are too many, or if nothing would be
+  // gained.
+  bool narrow(PageId page, Copy& copy, CommitNumber horizon);
   // Evicts down to the limit. A whole page is first shrunk to the objects that have been read.
   void trim();
 
@@ -116,6 +121,7 @@ class PageCache {
   [[nodiscard]] bool take_change(Copy& copy, const protocol::Change& change);
   // To the objects that have been read, if that frees a quarter of it.
   void shrink(Copy& copy);
+  void keep_only(Copy& copy, ObjectSet kept);
   // The caller takes it off the clock.
   void evict(PageId page, const Copy& copy);
   void set_image(Copy& copy, Page image);

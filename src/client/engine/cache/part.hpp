@@ -18,7 +18,12 @@ class UsedSerials {
     }
   }
   [[nodiscard]] bool empty() const { return bits_.none(); }
+  // Whether it has so many that it says little of which.
+  [[nodiscard]] bool is_crowded() const { return 4 * bits_.count() > 3 * bits_.size(); }
   [[nodiscard]] bool may_contain(Serial serial) const { return bits_[serial % bits_.size()]; }
+  [[nodiscard]] bool may_contain(const UsedSerials& others) const {
+    return (others.bits_ & ~bits_).none();
+  }
 
  private:
   std::bitset<256> bits_;

@@ -14,6 +14,10 @@ struct Usage {
   Time counting_since = Time::min();
   Time busy_until = Time::min();
   Time asked_to_retain = Time::min();
+  Time asked_to_narrow = Time::min();
+  // A bit for each serial, modulo 64, that a narrow copy has lately lacked, and since when.
+  std::uint64_t lacked = 0;
+  Time lacked_since = Time::min();
   // A bit for each serial, modulo 64, that the copy knew and that has changed since it was wanted.
   std::uint64_t changed = 0;
   std::uint8_t paid_notices = 0;    // What its uses have saved would pay for this many more.
@@ -22,7 +26,10 @@ struct Usage {
   std::uint8_t quiet_uses = 0;      // Since its last change, or the last request to retain it.
   std::uint8_t credit = 0;          // Uses, less the changes to what it knew.
   std::uint8_t refusals = 0;        // To retain it, in a row.
-  bool recalled = false;            // And its change is yet to come.
+  std::uint8_t strays = 0;          // Notices of nothing that it has read, since it was narrowed.
+  bool read_more = false;           // The open transaction has fetched objects that are new to it.
+  bool to_narrow = false;
+  bool recalled = false;  // And its change is yet to come.
   bool to_retain = false;
   bool to_untrack = false;
   std::optional<Miss> guessed;  // Until it is first used.

@@ -406,7 +406,7 @@ void Reader::release() {
   glanced_.clear();
   siblings_ = {};
   outgrown_ = {};
-  client_.cache_.note_uses(footprint_);
+  if (Client::Current* now = participant_.current()) now->session.upkeep().note_uses(footprint_);
   // Until a view knows its snapshot, it must remember which pages it has read.
   if (footprint_.snapshot) footprint_.seen.clear();
   for (auto& [page, part] : footprint_.seen) part.reset();

@@ -85,7 +85,7 @@ void Session::attach(Footprint& footprint) {
 
 void Session::detach(Footprint& footprint, bool ended) {
   std::erase(open_, &footprint);
-  cache_.note_uses(footprint);
+  cache_policy_.note_uses(footprint);
   const std::size_t pages = footprint.seen.size() + footprint.holds.size();
   usual_pages_ = std::min(std::max(pages, usual_pages_ * 7 / 8), most_usual_pages);
   cache_policy_.account().on_transaction(pages > 0 && !footprint.fetched);
@@ -292,7 +292,7 @@ void Session::disclose(Footprint& footprint, Disclosure& disclosure, Time now) c
 }
 
 void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
-  reader.fetched = true;
+  const bool is_first = !std::exchange(reader.fetched, true);
   if (reader.locking && !reader.known && reader.begin.reserved.empty())
     reader.begin.expected = habits_.expected();
   call.bulk = fetch.bulk;
@@ -303,6 +303,7 @@ void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
     return;
   }
   if (!fetch.bulk) {
+    if (is_first && !reader.snapshot) cache_policy_.narrow_planned(fetch.pages, horizon_);
     for (PageRequest& request : fetch.pages) {
       request.keep = cache_policy_.keep_for(request, cache_.find(request.page), now,
                                             reader.has_used(request.page));

@@ -121,11 +121,12 @@ Call& Session::call_for(const Answer& answer) const {
 }
 
 void Session::take_recalls(const Notices& notices, Time now) {
-  for (const PageId page : notices.recalled) {
-    cache_.recall(page);
-    cache_policy_.on_recall(page, now);
+  bool curable = !notices.recalled.empty();
+  for (const PageObjects& recall : notices.recalled) {
+    cache_.recall(recall.page);
+    curable &= cache_policy_.on_recall(recall, now);
   }
-  if (notices.answer) cache_policy_.on_callback();
+  if (notices.answer && !curable) cache_policy_.on_callback();
   if (!notices.recalled.empty()) {  // Those pages are about to change.
     for (Footprint* footprint : open_) footprint->first_exchange = sent_ + 1;
   }
@@ -258,6 +259,8 @@ void Session::note_busy_nodes(const Pages& reply, Time now) {
   for (const auto* pages : {&reply.pages, &reply.reached}) {
     for (const PageReply& page : *pages) {
       if (!page.content.whole() || !is_tree_node(page.content)) continue;
+      const PageCache::Copy* copy = cache_.find(page.page);
+      if (copy != nullptr && copy->narrow && copy->tracked()) continue;
       page.standing == Standing::untracked ? known_trees_.note_busy(page.page, now)
                                            : known_trees_.note_cached(page.page);
     }

@@ -189,8 +189,8 @@ void Committer::certify(Transaction& transaction, Time now) {
     return transactions_.wake_at(transaction.id(), now);
   }
   const std::span pages(transaction.pages.data(), transaction.pages.size());
-  transaction.called_back +=
-      callbacks_.start(pages.subspan(transaction.called_back), transaction.session, now);
+  transaction.called_back += callbacks_.start(pages.subspan(transaction.called_back),
+                                              transaction.parts, transaction.session, now);
   if (transaction.called_back < pages.size()) {
     probe<"callbacks paused">();
     return transactions_.wake_at(transaction.id(), now);

@@ -5,19 +5,20 @@
 
 namespace strake::core {
 
-std::size_t Callbacks::start(std::span<const PageId> pages, SessionId writer, Time now) {
-  const auto contest = copies_.contest(pages, writer, settings_.steps_per_turn);
+std::size_t Callbacks::start(std::span<const PageId> pages, std::span<const Redo> parts,
+                             SessionId writer, Time now) {
+  const auto contest = copies_.contest(pages, parts, writer, settings_.steps_per_turn);
   steps_taken += contest.pages + contest.demoted.size();
   std::size_t called = 0;
-  for (PageId previous = 0; const auto& [page, holder] : contest.demoted) {
+  for (PageId previous = 0; const auto& [page, holder, redo] : contest.demoted) {
     if (std::exchange(previous, page) != page) called = 0;
-    if (call(*sessions_.find(holder), page, called < settings_.callback_burst, now)) ++called;
+    if (call(*sessions_.find(holder), page, redo, called < settings_.callback_burst, now)) ++called;
   }
   return contest.pages;
 }
 
-bool Callbacks::call(Session& holder, PageId page, bool at_once, Time now) {
-  const auto recall = holder.mailbox().post_recall(page, now);
+bool Callbacks::call(Session& holder, PageId page, const PageRedo* redo, bool at_once, Time now) {
+  const auto recall = holder.mailbox().post_recall(page, redo, now);
   if (!recall) {
     probe<"lock broken after its lease">();
     return false;

@@ -10,7 +10,7 @@
 namespace strake::core {
 
 // Callback locking. A client may *retain* a read lock on a cached page between transactions. This
-// calls those locks back before a commit to the page.
+// calls a lock back before a commit to an object that its copy holds.
 //
 // A lock is gone from the copy table as soon as it is called back, but its page stays unsettled
 // until the holder shows that it has seen the callback, or its read lease ends. Any message is an
@@ -20,9 +20,10 @@ class Callbacks {
   Callbacks(const Settings& settings, Sessions& sessions, coherence::CopyTable& copies)
       : settings_(settings), sessions_(sessions), copies_(copies) {}
 
-  // Calls back every other session's lock on the first of `pages`, which ascend, and bars new ones
-  // until finish(). Says how many pages it came to in one turn.
-  [[nodiscard]] std::size_t start(std::span<const PageId> pages, SessionId writer, Time now);
+  // Calls back every other session's lock on what `parts` change of the first of `pages`, which
+  // ascend, and bars new ones until finish(). Says how many pages it came to in one turn.
+  [[nodiscard]] std::size_t start(std::span<const PageId> pages, std::span<const Redo> parts,
+                                  SessionId writer, Time now);
   void finish(std::span<const PageId> pages);
   // If not, take_woken() gives `transaction` when it is.
   [[nodiscard]] bool settled(PageId page, std::uint64_t transaction);
@@ -55,7 +56,7 @@ class Callbacks {
   using Deadline = std::pair<Time, SessionId>;
 
   // Says whether an answer is awaited.
-  bool call(Session& holder, PageId page, bool at_once, Time now);
+  bool call(Session& holder, PageId page, const PageRedo* redo, bool at_once, Time now);
   void settle_oldest(Session& session, Time now);
 
   const Settings& settings_;
