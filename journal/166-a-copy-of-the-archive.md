@@ -23,7 +23,7 @@ A mark is always true: that folder lacks the commit.
 Marks from the half-second looks leave a window, in which a power cut would take commits that no mark tells of. So a new primary first has the standbys look for its claim, and
 mark the *next* commit if it is missing. One that has seen a predecessor's lock in its folder skips that, so a usual failover waits for nothing new.
 
-At first a primary whose archiver was still opening skipped it too, since its claim might yet appear. Shaking failed 3 of 11 runs on that. A takeover of a copy is often slow, as it
+At first a primary whose archiver was still opening skipped it too, since its claim might yet appear. Four shaken runs of about 13 failed on that, and none of 16 since. A takeover of a copy is often slow, as it
 replaces the newest files, so the exception was the usual case. It has gone.
 
 The same step covers a primary that has no mount at all. That restore used to exit with 23 only on a machine that had served, and now does so on any.

@@ -55,7 +55,8 @@ std::uint64_t issue(Key key, std::uint64_t count) {
 }
 
 std::uint64_t Issuer::next() {
-  if (++count_ == 1 || count_ % counts_per_digest == 0) hashes_ = hashes_around(key_, count_);
+  ++count_;
+  if (count_ == 1 || count_ % counts_per_digest == 0) hashes_ = hashes_around(key_, count_);
   return sequence_of(count_, hashes_);
 }
 

@@ -77,15 +77,11 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
                              const std::function<std::optional<LogOutline>()>& outline, Time now) {
   const auto primary = serving_primary(status);
   has_seen_service_ |= primary.has_value();
-  if (std::exchange(primary_, primary) != primary) comparison_ = Comparison::none;
+  follow(primary, self);
   const bool log_rests = !primary && has_open_store(status.role);
   if (!log_rests) {
     judges_ = has_judged_ = false;
     verdict_ = Verdict::none;
-  }
-  {
-    const MutexLock lock(mutex_);
-    is_primary_ = primary == self;
   }
   const auto place = choice_->place();
   if (!place || place->path != sought_.path || place->identity != sought_.identity) {
@@ -96,7 +92,6 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
     set_sharing(Sharing::unknown);
     set_lack(std::nullopt);
   }
-  if (primary == self && sharing_ == Sharing::apart) set_sharing(Sharing::unknown);
   if (!place) return;
 
   if (look_ && look_->ends_within({})) {
@@ -118,6 +113,14 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
                   std::bind_front(look, *place, folder_, choice_->history(), std::move(log),
                                   sharing_ == Sharing::apart ? primarys_ : ArchiveMark()));
   }
+}
+
+void ArchiveLookout::follow(const std::optional<cluster::Address>& primary,
+                            const cluster::Address& self) {
+  if (std::exchange(primary_, primary) != primary) comparison_ = Comparison::none;
+  if (primary == self && sharing_ == Sharing::apart) set_sharing(Sharing::unknown);
+  const MutexLock lock(mutex_);
+  is_primary_ = primary == self;
 }
 
 void ArchiveLookout::hear(const ArchiveWritten& written) {

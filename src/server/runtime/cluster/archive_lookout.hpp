@@ -55,6 +55,7 @@ class ArchiveLookout {
   static Sighting look(const ArchivePlace& place, const Folder& folder, std::uint64_t history,
                        std::optional<LogOutline> log, const ArchiveMark& lacked);
   void take(const Sighting& sighting, bool log_is_current);
+  void follow(const std::optional<cluster::Address>& primary, const cluster::Address& self);
   void compare(const Sighting& sighting);
   void set_sharing(Sharing sharing);
   void set_lack(std::optional<std::string> lack);
