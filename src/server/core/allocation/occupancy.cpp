@@ -53,7 +53,7 @@ void Occupancy::on_commit(const PageRedo& redo) {
   Marks& marks = marks_of(extent_of(redo.page));
   marks.empty.reset(redo.page % extent_pages);
   if (!redo.erases && redo.growth == 0) return;
-  marks.occupied.set(redo.page % extent_pages, !redo.erases);
+  marks.occupied.set(redo.page % extent_pages, redo.growth > 0);
   if (redo.erases) suspect(redo.page);
 }
 
