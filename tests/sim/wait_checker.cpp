@@ -66,12 +66,11 @@ std::optional<std::string> WaitChecker::check(const Transactions& transactions, 
     for (const auto& [id, one] : transactions.all()) text += "\n  " + describe(*one);
     return text;
   };
-  const auto timer_of = [&](const Locker& locker) {
-    const Time* due = find_in(transactions.reviews_, locker.id());
-    return due != nullptr ? *due : never;
+  const auto timer_of = [](const Locker& locker) {
+    return static_cast<const Transaction&>(locker).review_at;
   };
   const auto will_search = [&](const Blocker& member) {
-    return static_cast<Transaction*>(member.locker)->search_for_deadlock &&
+    return static_cast<Transaction*>(member.locker)->wait.search_for_deadlock &&
            timer_of(*member.locker) <= now + polling;
   };
   // At the end of its last slice, it wakes the readers that it has come to let pass.
@@ -83,7 +82,7 @@ std::optional<std::string> WaitChecker::check(const Transactions& transactions, 
   for (const auto& [id, update] : transactions.all()) {
     const bool blocked = is_blocked(*update);
     // Callbacks, and room in the log, have wakers of their own.
-    const bool awaits_locks = update->waiting() && !update->unsettled &&
+    const bool awaits_locks = update->waiting() && !update->certification.unsettled &&
                               update->timeline.stage() == Timeline::Stage::locks;
     if (awaits_locks && !blocked && timer_of(*update) > now + polling && !certifier_paused) {
       return report(*update, "is free to go on, but sleeps");

@@ -3,7 +3,8 @@
 #   sessions/     Sessions, and their shares of memory
 #   allocation/   Which pages and ids are handed out
 #   locks/        The lock table and callbacks
-#   transactions/ Open updates, their waits, and admission
+#   transactions/ Open updates, and their waits
+#   admission/    Which updates wait when the server cannot take them all
 #   claims/       Claims and check-outs
 #   watches/      Watches
 #   revisions/    Making and comparing revisions

@@ -324,7 +324,7 @@ struct Core::State : Parts {
   [[nodiscard]] Time next_timer() const {
     if (halted) return never;
     return std::min({callbacks.next_timer(), transactions.next_timer(), committer.next_timer(),
-                     large_commits.next_timer(), watches.next_timer(), claims.next_timer(),
+                     admission.next_timer(), watches.next_timer(), claims.next_timer(),
                      status_requesters.empty() ? never : next_report, next_expiry,
                      departed.empty() ? never : next_sweep});
   }
@@ -436,7 +436,7 @@ void Core::on_timer(Time now) {
   if (now >= core.next_expiry) core.expire_sessions(now);
   if (now >= core.next_sweep) core.sweep(now);
   core.committer.on_timer(now);
-  core.large_commits.on_timer(now);
+  core.admission.arrival.on_timer(now);
   core.watches.on_timer(now);
   core.settle(now);
 }

@@ -34,7 +34,7 @@ void end(const Exchange& exchange, Key key, MessageNumber seen) {
   Transaction* const* found = find_in(session.transactions, key);
   if (found != nullptr && (*found)->phase == Transaction::Phase::running) {
     learn_from_end(core, **found, now);
-    core.transactions.abandon(**found, Exchange::lost(), seen, now);
+    core.waits.abandon(**found, Exchange::lost(), seen, now);
   }
 }
 
@@ -86,7 +86,7 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
     } else {
       core.transactions.lock_reads(*transaction, progress.read, now);
       const auto survives = [&](const protocol::Trade& trade) {
-        return exchange.core.transactions.trade(*transaction, trade, exchange.now);
+        return exchange.core.trades.trade(*transaction, trade, exchange.now);
       };
       if (std::ranges::all_of(progress.trades, survives))
         lock_writes(exchange, *transaction, progress.written);

@@ -10,7 +10,7 @@ void dispatch(Parts& core, Session& session, MessageNumber number, protocol::Cli
   const Exchange exchange{core, session, {session.id, number}, now};
   std::vector<protocol::PageObjects> last_reads = take_in_disclosure(exchange, message);
   core.callbacks.on_answer(session, message.seen, now);
-  core.transactions.on_answer(session, now);
+  core.waits.on_answer(session, now);
   const auto carry_out = [&]<class Request>(Request& request) {
     if constexpr (std::is_same_v<Request, protocol::Commit>) {
       answer(exchange, request, last_reads, weigh);

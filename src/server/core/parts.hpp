@@ -2,7 +2,6 @@
 #include "base/shared_latencies.hpp"
 #include "core/commit/account_changer.hpp"
 #include "core/commit/committer.hpp"
-#include "core/commit/large_commit_queue.hpp"
 #include "core/locks/contested_objects.hpp"
 #include "core/transactions/adoptions.hpp"
 
@@ -27,8 +26,10 @@ struct Parts {
         store(opened),
         visible(state),
         copies(table),
-        committer(settings, store, sessions, transactions, callbacks, publisher, claims, check_outs,
-                  space, now) {}
+        committer(settings,
+                  {store, sessions, admission, transactions, trades, waits, callbacks, publisher,
+                   claims, check_outs, space},
+                  now) {}
 
   const Settings settings;
   Store& store;
@@ -44,9 +45,12 @@ struct Parts {
   WatchTable watches{settings, sessions, space};
   Callbacks callbacks{settings, sessions, copies};
   Publisher publisher{settings, store, visible, copies, watches, occupancy};
-  Transactions transactions{settings, sessions, space, callbacks};
+  LockTable locks{settings.longest_patience};
+  AdmissionControl admission{settings, locks, store, sessions};
+  Transactions transactions{settings, sessions, space, callbacks, locks, admission};
+  Trades trades{settings, sessions, space, transactions};
+  Waits waits{settings, sessions, transactions, trades};
   Adoptions adoptions{settings, sessions, space, transactions};
-  LargeCommitQueue large_commits{settings, store, sessions, transactions};
   Committer committer;
   AccountChanger account_changer{sessions, committer};
   struct Dismissal {

@@ -9,7 +9,10 @@ void answer_locked(Parts& core, Requester requester, protocol::Fetch&& fetch, Du
 
 void run_transaction(Parts& core, Transaction& transaction, Time now) {
   while (!transaction.steps.empty()) {
-    if (!core.transactions.acquire(transaction, now)) return;
+    core.waits.stand_aside_if_doomed(transaction, now);
+    const Transactions::Progress progress = core.transactions.acquire(transaction, now);
+    if (progress == Transactions::Progress::blocked) core.waits.review(transaction, now);
+    if (progress != Transactions::Progress::granted) return;
     const Duration waited = transaction.timeline.enter(Timeline::Stage::none, now);
     Transaction::Step step = std::move(transaction.steps.front());
     transaction.steps.pop_front();

@@ -27,8 +27,8 @@ Report::Report(const Parts& core, Time now)
                {"pages_sent", core.traffic.pages_sent},
                {"callbacks", core.callbacks.sent()},
                {"locks_granted", core.transactions.locks().grants()},
-               {"deadlocks", core.transactions.deadlocks()},
-               {"overrulings", core.transactions.overrulings()},
+               {"deadlocks", core.waits.deadlocks()},
+               {"overrulings", core.waits.overrulings()},
                {"open_transactions", core.transactions.all().size()},
                {"locked_granules", core.transactions.locks().size()},
                {"check_out_bytes", core.check_out_table.bytes()},
@@ -78,12 +78,12 @@ void Report::add_session(const Session& session, Time now) {
 void Report::add_waits(const Transactions& transactions, const Sessions& sessions, Time now) {
   std::vector<const Transaction*> waiters;
   for (const auto& [id, transaction] : transactions.all()) waiters.push_back(&*transaction);
-  std::ranges::sort(waiters, {}, &Transaction::waiting_since);
+  std::ranges::sort(waiters, {}, [](const Transaction* waiter) { return waiter->wait.since; });
   for (const Transaction* waiter : waiters) {
     for (const Blocker& blocker : LockTable::holders_blocking(*waiter)) {
       const auto& holder = static_cast<const Transaction&>(*blocker.locker);
       waits.push_back({waiter->session, sessions.name(waiter->session, waiter->label),
-                       now - waiter->waiting_since, blocker.object, holder.session,
+                       now - waiter->wait.since, blocker.object, holder.session,
                        sessions.name(holder.session, holder.label)});
       // Every waiter is listed, but a crowd that waits for a crowd names one holder each.
       if (waits.size() >= most_waits) break;

@@ -18,34 +18,6 @@ namespace {
 
 using Phase = Transaction::Phase;
 
-constexpr Duration admission_retry = 1ms;
-
-Failure overloaded() { return {Cause::unavailable, "the server is overloaded; try again shortly"}; }
-
-Failure failure_for(Admission admission) {
-  if (admission == Admission::disk_full) {
-    return {Cause::storage_full, "the server's disk is full; free some space and try again"};
-  }
-  if (admission == Admission::page_too_large) {
-    return {Cause::limit_exceeded,
-            "a page would outgrow its limit; create objects near fewer others"};
-  }
-  if (admission == Admission::disk_failing) {
-    return {Cause::unavailable, "the server's disk fails to read; try again shortly"};
-  }
-  if (admission == Admission::page_damaged) {
-    return {Cause::corrupt,
-            "it changes part of an object or index that is damaged on the server's disk; see "
-            "`strake status`"};
-  }
-  return overloaded();
-}
-
-// For a transaction whose newest part, of `bytes`, has yet to be added.
-std::size_t leading_bytes(const Transaction& transaction, std::size_t bytes) {
-  return transaction.redo_bytes + (transaction.phase == Phase::running ? bytes : 0);
-}
-
 // One update adds far less than the limit to a leaf, so others' keys have filled it. The next run
 // finds it split, or splits it.
 Failure failure_for_full_page(std::span<const Redo> parts, Store& store, const SpaceMap& space) {
@@ -63,87 +35,48 @@ Failure failure_for_full_page(std::span<const Redo> parts, Store& store, const S
 
 }  // namespace
 
-Committer::Committer(const Settings& settings, Store& store, Sessions& sessions,
-                     Transactions& transactions, Callbacks& callbacks, Publisher& publisher,
-                     const ClaimTable& claims, CheckOuts& check_outs, const SpaceMap& space,
-                     Time now)
+Committer::Committer(const Settings& settings, const Collaborators& parts, Time now)
     : settings_(settings),
-      store_(store),
-      sessions_(sessions),
-      transactions_(transactions),
-      callbacks_(callbacks),
-      publisher_(publisher),
-      claims_(claims),
-      check_outs_(check_outs),
-      space_(space),
-      opens_at_(store.epochs().size() > 1 && !settings.old_leases_ended
+      store_(parts.store),
+      sessions_(parts.sessions),
+      admission_(parts.admission),
+      transactions_(parts.transactions),
+      trades_(parts.trades),
+      waits_(parts.waits),
+      callbacks_(parts.callbacks),
+      publisher_(parts.publisher),
+      claims_(parts.claims),
+      check_outs_(parts.check_outs),
+      space_(parts.space),
+      opens_at_(store_.epochs().size() > 1 && !settings.old_leases_ended
                     ? now + settings.read_lease_with_margin()
                     : now),
-      last_commit_(publisher.witness().commit),
-      aside_(transactions, admission_retry) {}
-
-std::optional<Failure> Committer::refusal(const Transaction& transaction, const Redo& part,
-                                          Time now) const {
-  if (auto refused = refusal_of_part(transaction.owner, transaction, part, space_, claims_))
-    return refused;
-  const Queue& queue = store_.is_large(leading_bytes(transaction, part.size())) ? large_ : small_;
-  if (!queue.empty() && now - queue.front().since > settings_.longest_throttle) {
-    probe<"commit refused under load">();
-    return overloaded();
-  }
-  return std::nullopt;
-}
-
-// S6. Room is taken back from large commits that have stalled, and from a session whose several
-// have more than a quarter of it. Others keep theirs, or large commits would keep aborting each
-// other.
-bool Committer::make_room(const Transaction& transaction, std::size_t bytes, Time now) {
-  const std::size_t room = settings_.waiting_redo_bytes;
-  const std::size_t leading = leading_bytes(transaction, bytes);
-  // Large commits begin like small ones, so half of the reserve is only for those of one part.
-  const std::size_t reserve = leading == 0 ? room / 16 : room / 32;
-  const std::size_t limit = store_.is_large(leading) ? room : room + reserve;
-  const auto fits = [&] { return transactions_.redo_bytes() + bytes <= limit; };
-  if (fits()) return true;
-  std::vector<Transaction*> senders;
-  HashMap<SessionId, std::size_t> received{{transaction.session, bytes}};
-  for (const auto& [id, other] : transactions_.all()) {
-    if (other->phase != Phase::running || other->parts.empty()) continue;
-    received[other->session] += other->redo_bytes;
-    if (other.get() != &transaction) senders.push_back(other.get());
-  }
-  std::ranges::sort(senders, std::greater(), &Transaction::redo_bytes);
-  const std::size_t share = std::max(room / 4, received.at(transaction.session));
-  for (Transaction* sender : senders) {
-    std::size_t& total = received.at(sender->session);
-    if (now <= sender->next_part_due && total <= std::max(share, sender->redo_bytes)) continue;
-    total -= sender->redo_bytes;
-    transactions_.abort(*sender, {Cause::unavailable,
-                                  "the server needed the room of this commit, which was slow to "
-                                  "arrive or one of many large ones; try again"});
-    if (fits()) return true;
-  }
-  return false;
-}
+      last_commit_(publisher_.witness().commit),
+      aside_(transactions_, LogLine::retry_interval) {}
 
 bool Committer::add_part(Transaction& transaction, Redo part, Time now) {
-  std::optional<Failure> failure = refusal(transaction, part, now);
-  if (!failure && !make_room(transaction, part.size(), now)) failure = overloaded();
+  std::optional<Failure> failure =
+      refusal_of_part(transaction.owner, transaction, part, space_, claims_);
+  const auto abort = [this](Transaction& other, const Failure& why) {
+    transactions_.abort(other, why);
+  };
+  if (!failure && (admission_.log.refuses(transaction.leading_bytes_with(part.size()), now) ||
+                   !admission_.arrival.take(transaction, part.size(), now, abort))) {
+    failure = overloaded();
+  }
   if (failure) {
     transactions_.abort(transaction, *failure);
     return false;
   }
-  const Duration earned = settings_.part_pace *
-                          static_cast<std::int64_t>(std::min(part.size(), limits::redo_part)) /
-                          static_cast<std::int64_t>(limits::redo_part);
-  transaction.next_part_due =
-      std::min(std::max(transaction.next_part_due, now) + earned, now + settings_.part_pace);
   // So that any read is under way by its turn. But adds are checked against what is read, so that
   // must follow their X locks.
   if (std::ranges::none_of(part.pages(), &PageRedo::adds)) {
     std::ignore = store_.check_readable(part, transaction.page_checks);
   }
-  if (part.size() > 0) transactions_.add_part(transaction, std::move(part));
+  if (part.size() == 0) return true;
+  transaction.wrote = true;
+  transaction.redo_bytes += part.size();
+  transaction.parts.push_back(std::move(part));
   return true;
 }
 
@@ -180,8 +113,8 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
 void Committer::certify(Transaction& transaction, Time now) {
   if (transaction.phase == Phase::committing) {
     transaction.phase = Phase::certifying;
-    transaction.waiting_since = now;
-    transaction.search_for_deadlock = true;
+    transaction.wait.since = now;
+    transaction.wait.search_for_deadlock = true;
     transactions_.locks().set_lenient(transaction, false);
   }
   if (!transactions_.locks().await_certification(transaction, settings_.steps_per_turn)) {
@@ -189,59 +122,47 @@ void Committer::certify(Transaction& transaction, Time now) {
     return transactions_.wake_at(transaction.id(), now);
   }
   const std::span pages(transaction.pages.data(), transaction.pages.size());
-  transaction.called_back += callbacks_.start(pages.subspan(transaction.called_back),
-                                              transaction.parts, transaction.session, now);
-  if (transaction.called_back < pages.size()) {
+  std::size_t& called_back = transaction.certification.called_back;
+  called_back +=
+      callbacks_.start(pages.subspan(called_back), transaction.parts, transaction.session, now);
+  if (called_back < pages.size()) {
     probe<"callbacks paused">();
     return transactions_.wake_at(transaction.id(), now);
   }
-  if (!ready(transaction, now) || transaction.throttled) return;
-  const bool large = store_.is_large(transaction.redo_bytes - transaction.parts.back().size());
-  transaction.large = large;
-  Queue& queue = large ? large_ : small_;
-  if (queue.empty() && (large || small_may_pass(now)) && enter_log(transaction, now)) return;
-  probe<"commit throttled">();
-  if (queues_due() == never) next_admission_ = now + admission_retry;
-  transaction.throttled = true;
-  queue.push_back({transaction.id(), now});
-}
-
-bool Committer::small_may_pass(Time now) const {
-  return large_.empty() || deferred_.any_large_partly_logged() ||
-         now - std::max(large_.front().since, large_logged_) < settings_.longest_throttle / 2;
+  if (!ready(transaction, now) || transaction.admission.awaits_log) return;
+  transaction.admission.large =
+      store_.is_large(transaction.redo_bytes - transaction.parts.back().size());
+  if (!admission_.log.lets_pass(transaction, now) || !enter_log(transaction, now))
+    admission_.log.join(transaction, now);
 }
 
 bool Committer::ready(Transaction& transaction, Time now) {
-  if (!transactions_.guard_absences(transaction, now)) return false;
-  const std::size_t enough = transaction.settled + settings_.steps_per_turn;
-  while (transaction.settled < transaction.pages.size() &&
-         callbacks_.settled(transaction.pages[transaction.settled], transaction.id())) {
-    if (++transaction.settled == enough && enough < transaction.pages.size()) {
+  if (!trades_.guard_absences(transaction, now)) return false;
+  const std::size_t enough = transaction.certification.settled + settings_.steps_per_turn;
+  while (
+      transaction.certification.settled < transaction.pages.size() &&
+      callbacks_.settled(transaction.pages[transaction.certification.settled], transaction.id())) {
+    if (++transaction.certification.settled == enough && enough < transaction.pages.size()) {
       transactions_.wake_at(transaction.id(), now);
       return false;
     }
   }
-  const bool settled = transaction.settled == transaction.pages.size();
+  const bool settled = transaction.certification.settled == transaction.pages.size();
   Timeline& timeline = transaction.timeline;
   if (!settled) {
-    transaction.unsettled = transaction.pages[transaction.settled];
-  } else if (const auto page = std::exchange(transaction.unsettled, std::nullopt)) {
+    transaction.certification.unsettled = transaction.pages[transaction.certification.settled];
+  } else if (const auto page = std::exchange(transaction.certification.unsettled, std::nullopt)) {
     timeline.blame({callbacks_.last_to_answer(*page)});
   }
-  if (!settled || transaction.relented || LockTable::blocked(transaction)) {
-    transactions_.set_bar(transaction, settled, now);
+  if (!settled || transaction.wait.relented || LockTable::blocked(transaction)) {
+    waits_.set_bar(transaction, settled, now);
     // Every answer may wake it, and it would gain nothing by overruling readers before the last.
-    if ((settled || transaction.search_for_deadlock) && !transactions_.outwait(transaction, now))
+    if ((settled || transaction.wait.search_for_deadlock) && !waits_.outwait(transaction, now))
       return false;
   }
   // Unless it enters the log at once, it waits for room there.
   timeline.enter(settled ? Timeline::Stage::room : Timeline::Stage::callbacks, now);
   return settled;
-}
-
-Duration Committer::pause_for(const Transaction& transaction) const {
-  const auto pages = static_cast<std::int64_t>(transaction.lock_count());
-  return std::min<Duration>(settings_.retry_per_page * pages, refusal_period / 2);
 }
 
 // One that waits for a reader holds nobody back, since it might be that reader.
@@ -314,7 +235,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     if (*admission == Admission::later) return false;
     if (*admission == Admission::page_awaited) {
       probe<"commit waits for its page">();
-      aside_.add(transaction, pause_for(transaction), now);
+      aside_.add(transaction, admission_.log.pause_for(transaction), now);
       return true;
     }
     if (*admission == Admission::page_too_large) {
@@ -352,24 +273,12 @@ void Committer::plan_handover(const Transaction& transaction, Time now) {
   handover.expect(last_commit_ + 1, must_travel ? successor.owner.round_trip : Duration{});
 }
 
-void Committer::admit_throttled(Time now) {
-  next_admission_ = now + admission_retry;
-  admit_small_records(now);
-  if (now >= next_large_admission_) admit_from(large_, now);
-  if (small_may_pass(now)) admit_from(small_, now);
-}
-
-void Committer::admit_from(Queue& queue, Time now) {
-  for (; !queue.empty(); queue.pop_front()) {
-    const std::uint64_t id = queue.front().transaction;
-    Transaction* transaction = transactions_.find(id);
-    if (transaction != nullptr && ready(*transaction, now) && !enter_log(*transaction, now)) {
-      if (&queue == &large_) next_large_admission_ = now + pause_for(*transaction);
-      return;
-    }
-    // It may await a page, or a reader that a late answer gave it. It queues again afterwards.
-    if (Transaction* survivor = transactions_.find(id)) survivor->throttled = false;
-  }
+// One that is no longer ready may await a page, or a reader that a late answer gave it. It joins
+// the line again afterwards.
+void Committer::advance_line(Time now) {
+  if (admission_.log.empty()) return;
+  admission_.log.advance(
+      now, [&](Transaction& first) { return !ready(first, now) || enter_log(first, now); });
 }
 
 void Committer::append(Transaction& transaction, std::size_t index) {
@@ -383,32 +292,16 @@ void Committer::append(Transaction& transaction, std::size_t index) {
   deferred_.on_appended(position);
   if (last) {
     transactions_.locks().release_reads(transaction);
-    if (index > 0) deferred_.on_last_part(transaction);
+    if (index > 0) {
+      deferred_.on_last_part(transaction);
+      admission_.log.on_last_part(transaction);
+    }
   } else if (index == 0) {
     probe<"commit logged in parts">();
     deferred_.on_first_part(transaction);
+    admission_.log.on_first_part(transaction);
   }
   unforced_.push_back({position, &transaction, index, last ? last_commit_ : 0});
-}
-
-void Committer::when_log_has_room(Requester requester, std::function<void()> log, Time now) {
-  if (queues_due() == never) next_admission_ = now + admission_retry;
-  small_records_.push_back({requester, std::move(log), now});
-  admit_small_records(now);
-}
-
-void Committer::admit_small_records(Time now) {
-  for (; !small_records_.empty(); small_records_.pop_front()) {
-    const auto& [requester, log, since] = small_records_.front();
-    const Admission admission = store_.admit({});
-    if (admission == Admission::granted) {
-      log();
-    } else if (admission != Admission::later || now - since > settings_.longest_throttle) {
-      sessions_.reply(requester, failure_for(admission));
-    } else {
-      return;
-    }
-  }
 }
 
 void Committer::log_extent(ExtentIndex index) {
@@ -448,7 +341,7 @@ void Committer::on_forced(Forced forced, Time now) {
       check(part.commit <= forced.state.commit(), "S1: only a forced commit is acknowledged");
       announce(*committed.emplace_back(part.transaction), part.commit, now);
     } else {
-      if (part.transaction->large) large_logged_ = now;
+      admission_.log.on_leading_part_forced(*part.transaction, now);
       check(logged != forced.leading_parts.end(), "the store gives back each leading part");
       Redo& own = part.transaction->parts[part.index];
       if (own.size_for_log() == own.size()) own = std::move(*logged);
@@ -460,7 +353,7 @@ void Committer::on_forced(Forced forced, Time now) {
   publisher_.advance(std::move(forced.state));
   for (Transaction* transaction : committed) finish(*transaction);
   deferred_.on_forced(forced.through);
-  admit_throttled(now);
+  advance_line(now);
 }
 
 void Committer::announce(Transaction& transaction, CommitNumber commit, Time now) {
@@ -478,7 +371,7 @@ void Committer::finish(Transaction& transaction) {
 }
 
 void Committer::on_timer(Time now) {
-  if (queues_due() <= now) admit_throttled(now);
+  if (admission_.log.next_timer() <= now) advance_line(now);
   aside_.on_timer(now);
 }
 

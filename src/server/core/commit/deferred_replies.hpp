@@ -25,9 +25,6 @@ class DeferredReplies {
   [[nodiscard]] const std::vector<const Transaction*>& partly_logged() const {
     return partly_logged_;
   }
-  [[nodiscard]] bool any_large_partly_logged() const {
-    return std::ranges::any_of(partly_logged_, &Transaction::large);
-  }
 
  private:
   struct Deferred {

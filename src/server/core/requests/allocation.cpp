@@ -8,7 +8,7 @@ namespace {
 void allocate(const Exchange& exchange, std::function<void()> grant) {
   const auto& [core, session, requester, now] = exchange;
   if (!exchange.may_write()) return exchange.reply(read_only_account());
-  core.committer.when_log_has_room(requester, std::move(grant), now);
+  core.admission.log.when_there_is_room(requester, std::move(grant), now);
 }
 
 }  // namespace

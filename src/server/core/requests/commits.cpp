@@ -21,7 +21,7 @@ void answer(const Exchange& exchange, protocol::CommitPart& leading) {
   const std::size_t bytes = leading.part.size();
   if (!core.committer.add_part(*transaction, std::move(leading.part), now))
     return exchange.reply(Exchange::lost());
-  core.large_commits.answer(*transaction, requester.request, bytes, now);
+  core.admission.arrival.answer(*transaction, requester.request, bytes, now);
 }
 
 void answer(const Exchange& exchange, protocol::Commit& commit,
@@ -43,7 +43,7 @@ void answer(const Exchange& exchange, protocol::Commit& commit,
             "a revision's name or id is out of range");
   }
   const std::uint64_t id = transaction->id();
-  core.large_commits.release(*transaction, now);
+  core.admission.arrival.release(*transaction, now);
   if (!core.committer.commit(*transaction, requester.request, std::move(commit), now)) return;
   if (!core.adoptions.vet(session, *transaction)) return;
   learn_from_end(core, *transaction, now);

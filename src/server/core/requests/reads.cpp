@@ -26,7 +26,7 @@ void answer(const Exchange& exchange, protocol::Fetch& fetch) {
   if (transaction == nullptr) return;
   if (transaction->lock_count() > 0) {
     const Duration travel = std::min(session.round_trip, core.settings.longest_patience);
-    transaction->delays.add(now - travel, travel, core.settings.longest_patience);
+    transaction->wait.delays.add(now - travel, travel, core.settings.longest_patience);
   }
   Wishes wishes;
   std::forward_list<ObjectSet> write_locks;

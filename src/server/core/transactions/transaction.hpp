@@ -48,6 +48,49 @@ struct Transaction : Locker {
     }
   };
 
+  // Its waits for locks, and others' waits for it.
+  struct Waiting {
+    Time since;
+    Granule awaited;               // The last that it queued for,
+    MessageNumber granted_in = 0;  // and the first message that can tell of the grant.
+    Time granted_at;
+    Time overruled_at = never;  // Unless whoever waits for it goes away.
+    bool search_for_deadlock = false;
+    bool stood_aside = false;
+    Delays delays;
+    std::optional<Time> relented;  // When it began to let readers pass, as a certifier.
+  };
+
+  // What AdmissionControl knows of it.
+  struct Admitting {
+    bool has_asked = false;  // For a lock.
+    bool had_turn = false;   // To send its parts.
+    bool large = false;      // Known once it asks for room in the log.
+    bool awaits_log = false;
+    PageId jammed_page = 0;
+    std::size_t invited_bytes = 0;          // What it may yet send before it can be held.
+    Time next_part_due;                     // After this, its commit has stalled.
+    std::vector<MessageNumber> held_parts;  // Unanswered until its turn.
+  };
+
+  // How far its commit has come with the checks before the log.
+  struct Certifying {
+    std::size_t called_back = 0;      // So many of its pages,
+    std::size_t settled = 0;          // and of those so many have no answer to come.
+    std::optional<PageId> unsettled;  // The last whose callbacks it had to await.
+    std::size_t parts_searched = 0;   // For keys that others need absent.
+  };
+
+  // Few transactions are ever asked to trade a leaf's header.
+  struct Trading {
+    struct Asking {
+      Time first = Time::min();
+      Time next;
+    };
+    HashMap<PageId, Asking> askings;       // When it was first asked, and is next to be.
+    std::vector<tree::KeyPrint> absences;  // What it has traded headers for.
+  };
+
   Transaction(std::uint64_t id, Session& by) : Locker(id), owner(by), session(by.id) {}
 
   Session& owner;  // It is forgotten only after its transactions have ended.
@@ -66,16 +109,6 @@ struct Transaction : Locker {
   HashMap<PageId, ObjectSet> reserved_writes;
   // What it locks only because it is likely to read it. Its client relies on none of these locks.
   std::vector<protocol::PageObjects> expected;
-
-  // When it was first asked to trade a leaf's header, and is next to be.
-  struct Asking {
-    Time first = Time::min();
-    Time next;
-  };
-  HashMap<PageId, Asking> askings;
-  // What it has traded headers for, and its place among each key's holders.
-  HashMap<tree::KeyPrint, std::size_t> absences;
-  std::size_t parts_searched = 0;  // Of its own, for keys that others need absent.
 
   Phase phase = Phase::running;
   Timeline timeline;
@@ -103,32 +136,19 @@ struct Transaction : Locker {
   } above;
   bool wrote = false;  // An X lock alone does not say so.
   bool runnable = false;
-  bool has_asked = false;  // For a lock.
-  bool search_for_deadlock = false;
-  Time waiting_since;
-  Granule awaited;               // The last that it queued for,
-  MessageNumber granted_in = 0;  // and the first message that can tell of the grant.
-  Time granted_at;
-  Time overruled_at = never;  // Unless whoever waits for it goes away.
-  bool stood_aside = false;
-  Delays delays;
-  std::optional<Time> relented;   // When it began to let readers pass, as a certifier.
+  Time review_at = never;         // When the timer is next to wake it.
   std::shared_ptr<bool> aborted;  // For its adoptions, which outlive it.
 
+  Waiting wait;
+  Admitting admission;
+  Certifying certification;
+  std::unique_ptr<Trading> trading;
+
   std::vector<Redo> parts;
-  SmallVector<PageId, 16> pages;    // That its redo changes.
-  std::size_t called_back = 0;      // So many of them,
-  std::size_t settled = 0;          // and of those so many have no answer to come.
-  std::optional<PageId> unsettled;  // The last whose callbacks it had to await.
+  SmallVector<PageId, 16> pages;  // That its redo changes.
   std::size_t redo_bytes = 0;
-  std::size_t invited_bytes = 0;          // What it may yet send before it can be held.
-  Time next_part_due;                     // After this, its commit has stalled.
-  std::vector<MessageNumber> held_parts;  // Unanswered until its turn.
-  bool had_turn = false;
   TransactionId commit_id;
   MessageNumber commit_request = 0;
-  bool large = false;  // Known once it asks for room in the log.
-  bool throttled = false;
   PageChecks page_checks;
   struct CheckOuts {
     protocol::CheckOutTerms terms;
@@ -139,7 +159,7 @@ struct Transaction : Locker {
   std::unique_ptr<protocol::RevisionChange> revision;  // Likewise.
 
   [[nodiscard]] bool queues_to_rerun() const {
-    return awaited.level == Level::neighbourhood && awaits(awaited);
+    return wait.awaited.level == Level::neighbourhood && awaits(wait.awaited);
   }
 
   // Whether it has yet to be granted all of `expected`.
@@ -153,6 +173,11 @@ struct Transaction : Locker {
   [[nodiscard]] bool queues_for_turn() const {
     return phase == Phase::running && !yields &&
            !steps.front().wanted[steps.front().granted].lock.write.empty();
+  }
+
+  // The bytes before its last part, once it has added one of `bytes`.
+  [[nodiscard]] std::size_t leading_bytes_with(std::size_t bytes) const {
+    return redo_bytes + (phase == Phase::running ? bytes : 0);
   }
 
   template <class Each>

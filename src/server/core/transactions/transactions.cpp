@@ -121,12 +121,12 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
     locks_.impose(transaction, wish, now);
     if (!ignores_hierarchy) escalate(transaction, page, wish.first, now);
   }
-  if (!reads.empty() && load_control_.release(transaction)) wake(transaction.id());
+  if (!reads.empty() && admission_.start.release(transaction)) wake(transaction.id());
   // The locks that its step has taken may now stand for these reads.
   if (!reads.empty() && !transaction.steps.empty() && transaction.steps.front().granted > 0)
     transaction.steps.front().may_restart = false;
   if (transaction.waiting() && !reads.empty()) {  // C14: others may now wait for a waiter.
-    transaction.search_for_deadlock = true;
+    transaction.wait.search_for_deadlock = true;
     wake(transaction.id());
   }
   recount(transaction);
@@ -138,7 +138,7 @@ bool Transactions::lock_at_once(Transaction& transaction, Wishes& wishes, Time n
   for (const Wish& wish : all) runs += wish.runs();
   if (!transaction.steps.empty() || !hierarchy_.may_ignore(transaction, all.size()) ||
       all.size() > settings_.steps_per_turn || runs > settings_.locked_ranges ||
-      load_control_.may_hold_back(transaction)) {
+      admission_.start.may_hold_back(transaction)) {
     return false;
   }
   transaction.reserve(all.size());
@@ -217,10 +217,10 @@ void Transactions::recount(Transaction& transaction) {
   transaction.counted = load;
 }
 
-bool Transactions::acquire(Transaction& transaction, Time now) {
-  if (load_control_.holds_back(transaction)) {
+Transactions::Progress Transactions::acquire(Transaction& transaction, Time now) {
+  if (admission_.start.holds_back(transaction, now)) {
     transaction.timeline.enter(Timeline::Stage::locks, now);
-    return false;
+    return Progress::paused;
   }
   Transaction::Step& step = transaction.steps.front();
   const std::size_t enough = step.granted + settings_.steps_per_turn;
@@ -229,7 +229,7 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
       probe<"locking paused">();
       recount(transaction);
       wake_at(transaction.id(), now);
-      return false;
+      return Progress::paused;
     }
     ++steps_taken;
     Transaction::Wanted& wanted = step.wanted[step.granted];
@@ -238,8 +238,7 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
     wanted.first = !locks_.holds(transaction, wanted.granule);
     if (!covered && !acquire_one(transaction, wanted, now)) {
       recount(transaction);
-      review(transaction, now);
-      return false;
+      return Progress::blocked;
     }
     if (!step.expects) confirm(transaction, wanted.granule, wanted.lock.read.objects);
     transaction.pending.runs -= wanted.lock.runs();
@@ -249,7 +248,7 @@ bool Transactions::acquire(Transaction& transaction, Time now) {
   }
   transaction.pending.weight -= weight_of(step);
   recount(transaction);
-  return true;
+  return Progress::granted;
 }
 
 bool Transactions::restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
@@ -270,10 +269,7 @@ bool Transactions::restart_step(Transaction& holder, std::optional<ObjectId> hel
   const bool keeps_place = held && step.restarts >= restarts_in_order;
   ++step.restarts;
   step.granted = 0;
-  if (!keeps_place) {
-    note_wait(holder, now);
-    locks_.stop_waiting(holder);
-  }
+  if (!keeps_place) leave_queue(holder, now);
   for (const auto& [granule, lock, first] : taken) {
     ++steps_taken;
     holder.pending.runs += lock.runs();
@@ -284,40 +280,40 @@ bool Transactions::restart_step(Transaction& holder, std::optional<ObjectId> hel
   if (keeps_place) {
     const auto awaited = step.wanted.begin() + std::ssize(taken);
     std::rotate(step.wanted.begin(), awaited, awaited + 1);
-    holder.overruled_at = never;
-    holder.search_for_deadlock = true;
+    holder.wait.overruled_at = never;
+    holder.wait.search_for_deadlock = true;
   }
   recount(holder);
   return true;
 }
 
+void Transactions::leave_queue(Transaction& waiter, Time now) {
+  if (waiter.waiting()) note_wait(waiter, now);
+  locks_.stop_waiting(waiter);
+}
+
 void Transactions::note_wait(Transaction& waiter, Time now) const {
-  waiter.delays.add(waiter.waiting_since, now - waiter.waiting_since, settings_.longest_patience);
+  waiter.wait.delays.add(waiter.wait.since, now - waiter.wait.since, settings_.longest_patience);
 }
 
 bool Transactions::acquire_one(Transaction& transaction, const Transaction::Wanted& wanted,
                                Time now) {
   const auto take = [&](Granule granule, const Lock& lock) {
-    if (transaction.awaits(granule) && is_doomed(transaction, granule, now)) {
-      transaction.stood_aside = true;
-      note_wait(transaction, now);
-      locks_.stop_waiting(transaction);
-    }
     const bool was_waiting = transaction.waiting();
     if (locks_.acquire(transaction, granule, lock, now)) {
       if (was_waiting) {
-        transaction.granted_in = transaction.owner.mailbox().summary().sent + 1;
-        transaction.granted_at = now;
+        transaction.wait.granted_in = transaction.owner.mailbox().summary().sent + 1;
+        transaction.wait.granted_at = now;
         note_wait(transaction, now);
       }
       return true;
     }
     if (!was_waiting) {
-      transaction.waiting_since = now;
-      transaction.awaited = granule;
+      transaction.wait.since = now;
+      transaction.wait.awaited = granule;
     }
     // A reader that is woken in vain may now wait for a relay that began after it came.
-    transaction.search_for_deadlock |=
+    transaction.wait.search_for_deadlock |=
         !was_waiting || !lock.read.empty() || transaction.waits_in_relay();
     return false;
   };
@@ -326,10 +322,8 @@ bool Transactions::acquire_one(Transaction& transaction, const Transaction::Want
          take(wanted.granule, wanted.lock);
 }
 
-bool Transactions::outwait(Transaction& transaction, Time now) {
-  if (!LockTable::blocked(transaction)) return true;
-  review(transaction, now);
-  return false;
+Duration Transactions::round_trip_allowance(const Transaction& transaction) const {
+  return std::min(2 * transaction.owner.mailbox().summary().round_trip, settings_.read_lease);
 }
 
 void Transactions::escalate(Transaction& transaction, Granule page, bool first_lock, Time now) {
@@ -344,6 +338,14 @@ void Transactions::abort(Transaction& transaction, const Failure& failure) {
   withdraw(transaction, failure);
 }
 
+// C11: all that it has read is still current, so it can read on in this state.
+void Transactions::make_view(Transaction& holder, const Failure& failure, Time now) {
+  const Session& session = holder.owner;
+  session.mailbox().overrule(holder.key, failure, now);
+  sessions_.wake(session);
+  withdraw(holder, failure);
+}
+
 void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
   check(transaction.phase != Phase::logged, "C11: a transaction in the log cannot lose");
   if (transaction.aborted) *transaction.aborted = true;
@@ -351,7 +353,7 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
   for (const Transaction::Step& step : transaction.steps) {
     if (step.request != 0) sessions_.reply({session.id, step.request}, failure);
   }
-  for (const MessageNumber request : transaction.held_parts) {
+  for (const MessageNumber request : transaction.admission.held_parts) {
     sessions_.reply({session.id, request}, failure);
   }
   if (transaction.commit_request != 0)
@@ -360,12 +362,10 @@ void Transactions::withdraw(Transaction& transaction, const Failure& failure) {
 }
 
 void Transactions::end(Transaction& transaction) {
-  forget_absences(transaction);
-  load_control_.release(transaction);
+  if (transaction.trading) absences_.forget(transaction);
+  admission_.on_end(transaction);
   hierarchy_.on_end(transaction);
   const bool cleared = clear_away(transaction);
-  redo_bytes_ -= transaction.redo_bytes;
-  set_invited(transaction, 0);
   Session& session = transaction.owner;
   session.locked_ranges -= transaction.counted.runs;
   session.lock_weight -= transaction.counted.weight;
@@ -379,19 +379,10 @@ void Transactions::end(Transaction& transaction) {
 // Until then its pages are not retained, and that is all that anyone can notice.
 bool Transactions::clear_away(Transaction& transaction) {
   const std::size_t most = settings_.steps_per_turn;
-  const std::size_t pages = std::min(most, transaction.called_back);
-  transaction.called_back -= pages;
-  callbacks_.finish({transaction.pages.data() + transaction.called_back, pages});
-  return locks_.release(transaction, most) && transaction.called_back == 0;
-}
-
-void Transactions::add_part(Transaction& transaction, Redo part) {
-  transaction.wrote = true;
-  transaction.redo_bytes += part.size();
-  redo_bytes_ += part.size();
-  set_invited(transaction,
-              transaction.invited_bytes - std::min(transaction.invited_bytes, part.size()));
-  transaction.parts.push_back(std::move(part));
+  const std::size_t pages = std::min(most, transaction.certification.called_back);
+  transaction.certification.called_back -= pages;
+  callbacks_.finish({transaction.pages.data() + transaction.certification.called_back, pages});
+  return locks_.release(transaction, most) && transaction.certification.called_back == 0;
 }
 
 void Transactions::wake(std::uint64_t id) {
@@ -401,9 +392,10 @@ void Transactions::wake(std::uint64_t id) {
 }
 
 void Transactions::wake_at(std::uint64_t id, Time when) {
-  Time& due = reviews_.try_emplace(id, when).first->second;
-  due = std::min(due, when);
-  next_review_ = std::min(next_review_, when);
+  Transaction* transaction = find(id);
+  if (transaction == nullptr || transaction->review_at <= when) return;
+  transaction->review_at = when;
+  reviews_.emplace(when, id);
 }
 
 Transaction* Transactions::next_runnable() {
@@ -424,16 +416,14 @@ void Transactions::on_timer(Time now) {
   }
   ended_.erase(std::remove(ended_.begin(), ended_.end(), nullptr), ended_.end());
   for (std::size_t i = 0; i < settings_.starts_per_turn; ++i) {
-    if (const Transaction* next = load_control_.take_next(now)) wake(next->id());
+    if (const Transaction* next = admission_.start.take_next(now)) wake(next->id());
   }
-  if (now < next_review_) return;
-  next_review_ = never;
-  std::erase_if(reviews_, [&](const auto& review) {
-    const auto [id, when] = review;
-    if (when <= now) wake(id);
-    if (when > now) next_review_ = std::min(next_review_, when);
-    return when <= now;
-  });
+  for (; !reviews_.empty() && reviews_.top().first <= now; reviews_.pop()) {
+    Transaction* transaction = find(reviews_.top().second);
+    if (transaction == nullptr || transaction->review_at > now) continue;
+    transaction->review_at = never;
+    wake(transaction->id());
+  }
 }
 
 }  // namespace strake::core

@@ -13,7 +13,7 @@ void Transactions::expect(Transaction& transaction, std::vector<protocol::PageOb
   // trees.
   if (transaction.far || transaction.yields) return;
   std::erase_if(reads, [&](const protocol::PageObjects& read) {
-    return read.objects.empty() || is_of_a_tree(read.page);
+    return read.objects.empty() || is_of_a_tree(space_, read.page);
   });
   if (reads.empty()) return;
   Wishes wishes;
@@ -40,8 +40,7 @@ void Transactions::confirm_expected(Transaction& transaction, Granule granule,
 void Transactions::stop_expecting(Transaction& transaction, Time now) {
   if (transaction.is_expecting()) {
     probe<"wait for an expected read given up">();
-    if (transaction.waiting()) note_wait(transaction, now);
-    locks_.stop_waiting(transaction);
+    leave_queue(transaction, now);
     const Transaction::Step& step = transaction.steps.front();
     for (const Transaction::Wanted& wanted : std::span(step.wanted).subspan(step.granted)) {
       transaction.pending.runs -= wanted.lock.runs();
@@ -55,28 +54,10 @@ void Transactions::stop_expecting(Transaction& transaction, Time now) {
       locks_.release_reads(transaction, page, objects);
   }
   if (transaction.waiting()) {  // Those locks may have let it pass others.
-    transaction.search_for_deadlock = true;
+    transaction.wait.search_for_deadlock = true;
     wake(transaction.id());
   }
   recount(transaction);
-}
-
-// It overrules nobody, and gives way in a deadlock.
-void Transactions::review_expecting(Transaction& waiter, Time now) {
-  const Time limit = waiter.began + settings_.first_patience;
-  if (now >= limit) return stop_expecting(waiter, now);
-  std::ignore = LockTable::watch(waiter);
-  wake_at(waiter.id(), limit);
-  if (waiter.search_for_deadlock) look_for_deadlock(waiter, now);
-}
-
-Time Transactions::outwait_expected(Transaction& holder, Time since, Time now) {
-  const Duration travel = holder.owner.round_trip;
-  const Time limit = since + settings_.patience_for_expected + travel;
-  if (now < limit) return limit;
-  probe<"expected read's lock taken back">();
-  stop_expecting(holder, now);
-  return now;
 }
 
 }  // namespace strake::core

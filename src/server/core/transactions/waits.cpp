@@ -1,10 +1,10 @@
-// How Transactions ends a wait: by overruling a holder, or by breaking a deadlock.
+#include "core/transactions/waits.hpp"
+
 #include <algorithm>
 
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
-#include "core/transactions/transactions.hpp"
 
 namespace strake::core {
 namespace {
@@ -49,42 +49,44 @@ Transaction* let_reader_pass_upkeep(Transactions& transactions, std::span<const 
 
 }  // namespace
 
-void Transactions::end_wait_within(Transaction& holder, Transaction& waiter, ObjectId object) {
+void Waits::end_wait_within(Transaction& holder, Transaction& waiter, ObjectId object) {
   // A relay holds readers back only to spare its writers, so that is no conflict.
-  if (locks_.admit_readers(holder, page_of(object))) return wake(waiter.id());
+  if (locks_.admit_readers(holder, page_of(object))) return transactions_.wake(waiter.id());
   // A turn's write lock was only a guess. If it does write, its commit asks for that again.
   if (std::ranges::count(holder.contested, object) > 0 &&
       locks_.demote(holder, page_of(object), ObjectSet(serial_of(object)))) {
-    recount(holder);
-    return wake(waiter.id());
+    transactions_.recount(holder);
+    return transactions_.wake(waiter.id());
   }
   if (holder.reserved) {  // Its next run will lock only what it uses.
-    wake(waiter.id());
-    return abort(holder, {Cause::conflict, "it gave way to an update within it; run it again"});
+    transactions_.wake(waiter.id());
+    return transactions_.abort(
+        holder, {Cause::conflict, "it gave way to an update within it; run it again"});
   }
-  return abort(waiter, {Cause::misuse,
-                        fmt::format("this update needs {}, which an update that encloses it "
-                                    "holds; do the work in that one's transaction, or after it",
-                                    describe(object)),
-                        object});
+  return transactions_.abort(
+      waiter, {Cause::misuse,
+               fmt::format("this update needs {}, which an update that encloses it "
+                           "holds; do the work in that one's transaction, or after it",
+                           describe(object)),
+               object});
 }
 
 // They may have nothing in common, so one that takes long loses only its turn.
-Time Transactions::outwait_rerun(Transaction& holder, Time since, Granule queue, Time now) {
-  const Time spent = patience_spent(holder, since) + round_trip_allowance(holder);
+Time Waits::outwait_rerun(Transaction& holder, Time since, Granule queue, Time now) {
+  const Time spent = patience_spent(holder, since) + transactions_.round_trip_allowance(holder);
   if (now < spent) return spent;
   locks_.revoke(holder, queue);
-  recount(holder);
+  transactions_.recount(holder);
   return now;
 }
 
-std::optional<Time> Transactions::outwait_holder(const Transaction& waiter, const Blocker& blocker,
-                                                 Time now) {
+std::optional<Time> Waits::outwait_holder(const Transaction& waiter, const Blocker& blocker,
+                                          Time now) {
   Transaction& holder = owner(blocker);
   const Time since = *blocker.held_since;
-  if (waiter.queues_to_rerun()) return outwait_rerun(holder, since, waiter.awaited, now);
+  if (waiter.queues_to_rerun()) return outwait_rerun(holder, since, waiter.wait.awaited, now);
   if (holder.only_expects(blocker.object)) return outwait_expected(holder, since, now);
-  if (const auto again = ask_to_trade(blocker, waiter, now)) return again;
+  if (const auto again = trades_.ask_to_trade(blocker, waiter, now)) return again;
   if (encloses(holder, waiter)) return std::nullopt;
   // One that is ready to commit does not wait for one that is waiting to begin.
   if (waiter.phase != Phase::running && make_way(waiter, blocker, restarts_for_others, now))
@@ -94,7 +96,7 @@ std::optional<Time> Transactions::outwait_holder(const Transaction& waiter, cons
   return std::nullopt;
 }
 
-void Transactions::review(Transaction& waiter, Time now) {
+void Waits::review(Transaction& waiter, Time now) {
   waiter.timeline.enter(Timeline::Stage::locks, now);
   if (waiter.is_expecting()) return review_expecting(waiter, now);
   Time next = never;
@@ -110,20 +112,45 @@ void Transactions::review(Transaction& waiter, Time now) {
     } else if (encloses(holder, waiter)) {
       return end_wait_within(holder, waiter, blocker.object);
     } else if (waiter.yields) {
-      return abort(waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});
+      return transactions_.abort(
+          waiter, {Cause::conflict, "it gave way to another transaction", blocker.object});
     } else {
       overruled.emplace_back(holder.id(), blocker.object);
     }
   }
   for (const auto& [id, object] : overruled) overrule(id, waiter, object, now);
-  if (!moved.empty() || !overruled.empty()) return wake(waiter.id());
-  if (next != never) wake_at(waiter.id(), next);
-  if (waiter.search_for_deadlock) look_for_deadlock(waiter, now);
+  if (!moved.empty() || !overruled.empty()) return transactions_.wake(waiter.id());
+  if (next != never) transactions_.wake_at(waiter.id(), next);
+  if (waiter.wait.search_for_deadlock) look_for_deadlock(waiter, now);
 }
 
-void Transactions::look_for_deadlock(Transaction& waiter, Time now) {
+// It overrules nobody, and gives way in a deadlock.
+void Waits::review_expecting(Transaction& waiter, Time now) {
+  const Time limit = waiter.began + settings_.first_patience;
+  if (now >= limit) return transactions_.stop_expecting(waiter, now);
+  std::ignore = LockTable::watch(waiter);
+  transactions_.wake_at(waiter.id(), limit);
+  if (waiter.wait.search_for_deadlock) look_for_deadlock(waiter, now);
+}
+
+Time Waits::outwait_expected(Transaction& holder, Time since, Time now) {
+  const Duration travel = holder.owner.round_trip;
+  const Time limit = since + settings_.patience_for_expected + travel;
+  if (now < limit) return limit;
+  probe<"expected read's lock taken back">();
+  transactions_.stop_expecting(holder, now);
+  return now;
+}
+
+bool Waits::outwait(Transaction& certifier, Time now) {
+  if (!LockTable::blocked(certifier)) return true;
+  review(certifier, now);
+  return false;
+}
+
+void Waits::look_for_deadlock(Transaction& waiter, Time now) {
   std::vector<Blocker> cycle = LockTable::find_deadlock(waiter);
-  waiter.search_for_deadlock = !cycle.empty();  // It may be in another.
+  waiter.wait.search_for_deadlock = !cycle.empty();  // It may be in another.
   if (!cycle.empty()) break_deadlock(waiter, std::move(cycle), now);
 }
 
@@ -131,48 +158,49 @@ void Transactions::look_for_deadlock(Transaction& waiter, Time now) {
 // until all that it then awaited are done, and only outwaits the few that are left. It does so
 // once, and stops in time for those to have their patience within the longest. Upkeep does so
 // again and again: all who add keys at one end would otherwise wait for one slow commit there.
-void Transactions::set_bar(Transaction& certifier, bool settled, Time now) {
+void Waits::set_bar(Transaction& certifier, bool settled, Time now) {
   const bool bars = !certifier.lenient();
-  if (certifier.relented && bars && !certifier.yields) return;
-  const Time last = certifier.waiting_since + settings_.longest_patience -
-                    settings_.first_patience * (2 << quick_retries);
+  if (certifier.wait.relented && bars && !certifier.yields) return;
+  const Time last = certifier.wait.since + settings_.longest_patience -
+                    settings_.first_patience * (2 << Transactions::quick_retries);
   // Every answer to a callback may wake it, so it does not look at the readers each time.
-  const std::vector<Blocker> holders = settled || certifier.search_for_deadlock
+  const std::vector<Blocker> holders = settled || certifier.wait.search_for_deadlock
                                            ? LockTable::holders_blocking(certifier)
                                            : std::vector<Blocker>();
-  if (!certifier.relented || bars) {
+  if (!certifier.wait.relented || bars) {
     if (now >= last || (settled && holders.empty())) return;
-    const Time due = certifier.relented.value_or(certifier.waiting_since) + settings_.longest_bar;
+    const Time due = certifier.wait.relented.value_or(certifier.wait.since) + settings_.longest_bar;
     const auto is_slow = [](const Blocker& holder) { return owner(holder).far; };
-    if (now < due && std::ranges::none_of(holders, is_slow)) return wake_at(certifier.id(), due);
-    certifier.relented = now;
+    if (now < due && std::ranges::none_of(holders, is_slow))
+      return transactions_.wake_at(certifier.id(), due);
+    certifier.wait.relented = now;
     locks_.set_lenient(certifier, true);
   }
   const auto slow = std::ranges::find_if(holders, [&](const Blocker& holder) {
-    return holder.held_since <= certifier.relented || owner(holder).far;
+    return holder.held_since <= certifier.wait.relented || owner(holder).far;
   });
   if (now < last && (!settled || slow != holders.end())) {
     if (settled) LockTable::follow(certifier, *slow->locker);
-    return wake_at(certifier.id(), last);
+    return transactions_.wake_at(certifier.id(), last);
   }
   probe<"certifier barred readers again">();
   locks_.set_lenient(certifier, false);
-  certifier.search_for_deadlock = true;
+  certifier.wait.search_for_deadlock = true;
   if (!certifier.yields) return;
-  certifier.relented = now;
-  wake_at(certifier.id(), now + settings_.longest_bar);
+  certifier.wait.relented = now;
+  transactions_.wake_at(certifier.id(), now + settings_.longest_bar);
 }
 
-bool Transactions::make_way(const Transaction& waiter, const Blocker& blocker,
-                            unsigned most_restarts, Time now) {
+bool Waits::make_way(const Transaction& waiter, const Blocker& blocker, unsigned most_restarts,
+                     Time now) {
   const auto held = blocker.held_since ? std::optional(blocker.object) : std::nullopt;
-  if (!restart_step(owner(blocker), held, most_restarts, now)) return false;
-  wake(waiter.id());  // First, or it would find the same locks taken again.
-  wake(blocker.locker->id());
+  if (!transactions_.restart_step(owner(blocker), held, most_restarts, now)) return false;
+  transactions_.wake(waiter.id());  // First, or it would find the same locks taken again.
+  transactions_.wake(blocker.locker->id());
   return true;
 }
 
-Time Transactions::patience_spent(const Transaction& holder, Time since) const {
+Time Waits::patience_spent(const Transaction& holder, Time since) const {
   return since + std::min(settings_.first_patience * (1 << std::min(holder.retries, 20U)),
                           settings_.longest_patience);
 }
@@ -181,24 +209,23 @@ Time Transactions::patience_spent(const Transaction& holder, Time since) const {
 // an answer, and whatever it sent before that is in time. A waiter that is only queuing for its
 // turn would do no better in the holder's place, so it also allows for the holder's own queuing and
 // travel.
-Time Transactions::safe_until(Transaction& holder, Time since, const Transaction& waiter,
-                              Time now) {
+Time Waits::safe_until(Transaction& holder, Time since, const Transaction& waiter, Time now) {
   const Time limit = since + settings_.longest_patience;
   const bool in_turn = waiter.queues_for_turn();
   Duration excused{};
   if (in_turn) {
-    excused = holder.delays.since(since);
-    if (holder.waiting()) excused += now - std::max(since, holder.waiting_since);
+    excused = holder.wait.delays.since(since);
+    if (holder.waiting()) excused += now - std::max(since, holder.wait.since);
   }
   Time spent = std::min(patience_spent(holder, since) + excused, limit);
   // Its clock stands still, so there is no need to look as often as what is left on it.
   if (in_turn && holder.waiting() && now < spent)
     spent = std::min(std::max(spent, now + settings_.first_patience), limit);
   Session& session = holder.owner;
-  const Time answered_by = std::min(spent + round_trip_allowance(holder), limit);
+  const Time answered_by = std::min(spent + transactions_.round_trip_allowance(holder), limit);
   if (!waiter.yields)
-    holder.overruled_at =
-        std::min(holder.overruled_at, in_turn && now < spent ? limit : answered_by);
+    holder.wait.overruled_at =
+        std::min(holder.wait.overruled_at, in_turn && now < spent ? limit : answered_by);
   if (now < spent || session.answered >= spent) return spent;
   if (now < answered_by) {
     ask_for_answer(session, now);
@@ -207,61 +234,64 @@ Time Transactions::safe_until(Transaction& holder, Time since, const Transaction
   return answered_by;
 }
 
-Duration Transactions::round_trip_allowance(const Transaction& transaction) const {
-  return std::min(2 * transaction.owner.mailbox().summary().round_trip, settings_.read_lease);
-}
-
 // The head of an overloaded queue is always about to time out, or to be overruled for another lock.
 // Granting it the lock would waste a turn, and so would each after it. So it goes to the back,
 // once.
-bool Transactions::is_doomed(const Transaction& waiter, Granule granule, Time now) const {
-  if (waiter.phase != Phase::running || waiter.stood_aside) return false;
+bool Waits::is_doomed(const Transaction& waiter, Granule granule, Time now) const {
+  if (waiter.phase != Phase::running || waiter.wait.stood_aside) return false;
   Lesson lesson = lessons_.at(hash_value(granule) % lessons_.size());
   if (lesson.granule != granule || now >= lesson.known_until) lesson = {};
-  const Duration needed = round_trip_allowance(waiter) + settings_.first_patience / 2;
-  const Duration waited = now - waiter.waiting_since;
-  if (now + std::min(std::max(needed, lesson.turn), waited) > waiter.overruled_at) return true;
+  const Duration needed = transactions_.round_trip_allowance(waiter) + settings_.first_patience / 2;
+  const Duration waited = now - waiter.wait.since;
+  if (now + std::min(std::max(needed, lesson.turn), waited) > waiter.wait.overruled_at) return true;
   return waited <= lesson.timeout && waited + std::min(needed, waited / 4) > lesson.timeout;
 }
 
-Transactions::Lesson& Transactions::lesson_of(Granule granule, Time now) {
+Waits::Lesson& Waits::lesson_of(Granule granule, Time now) {
   Lesson& lesson = lessons_.at(hash_value(granule) % lessons_.size());
   if (lesson.granule != granule || now >= lesson.known_until) lesson = {granule};
   lesson.known_until = now + lessons_last;
   return lesson;
 }
 
-void Transactions::abandon(Transaction& transaction, const Failure& failure, MessageNumber seen,
-                           Time now) {
-  if (seen < transaction.granted_in) {
-    lesson_of(transaction.awaited, now).timeout = now - transaction.waiting_since;
+void Waits::abandon(Transaction& transaction, const Failure& failure, MessageNumber seen,
+                    Time now) {
+  if (seen < transaction.wait.granted_in) {
+    lesson_of(transaction.wait.awaited, now).timeout = now - transaction.wait.since;
   }
-  withdraw(transaction, failure);
+  transactions_.withdraw(transaction, failure);
 }
 
-void Transactions::ask_for_answer(Session& session, Time now) {
+void Waits::stand_aside_if_doomed(Transaction& waiter, Time now) {
+  if (!waiter.awaits(waiter.wait.awaited) || !is_doomed(waiter, waiter.wait.awaited, now)) return;
+  waiter.wait.stood_aside = true;
+  transactions_.leave_queue(waiter, now);
+}
+
+void Waits::ask_for_answer(Session& session, Time now) {
   if (session.mailbox().ask_for_answer(now)) sessions_.wake(session);
 }
 
 // The mailbox has the answer sooner, but the same message may hold the commit that is in time.
-void Transactions::on_answer(Session& session, Time now) {
+void Waits::on_answer(Session& session, Time now) {
   const Time answered = session.summary.answered;
   if (std::exchange(session.answered, answered) == answered) return;
-  for (const std::uint64_t id : std::exchange(session.awaiting_answer, {})) wake_at(id, now);
+  for (const std::uint64_t id : std::exchange(session.awaiting_answer, {}))
+    transactions_.wake_at(id, now);
 }
 
 // A client states its own age, so one that may not write is not let make a writer lose by it.
-void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time now) {
+void Waits::break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time now) {
   for (const Blocker& member : cycle) {
     if (!owner(member).is_expecting() && !owner(member).only_expects(member.object)) continue;
     probe<"expected read gave way in a deadlock">();
-    wake(waiter.id());
-    return stop_expecting(owner(member), now);
+    transactions_.wake(waiter.id());
+    return transactions_.stop_expecting(owner(member), now);
   }
-  if (const Transaction* reader = let_reader_pass_upkeep(*this, cycle, now)) {
+  if (const Transaction* reader = let_reader_pass_upkeep(transactions_, cycle, now)) {
     probe<"reader let past upkeep">();
-    wake(reader->id());
-    return wake(waiter.id());
+    transactions_.wake(reader->id());
+    return transactions_.wake(waiter.id());
   }
   const auto only_reads = [](const Transaction& member) {
     return member.owner.peer.role == Role::read_only;
@@ -277,7 +307,7 @@ void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycl
   }
   ++deadlocks_;
   probe<"deadlock">();
-  wake(waiter.id());
+  transactions_.wake(waiter.id());
   // One that is only awaited for its turn has lost over what that waiter holds.
   const auto queued = std::ranges::find_if(
       cycle, [](const Blocker& blocker) { return owner(blocker).queues_to_rerun(); });
@@ -288,14 +318,14 @@ void Transactions::break_deadlock(Transaction& waiter, std::vector<Blocker> cycl
       fmt::format("deadlocked with an older transaction over {}; run it again", describe(object)),
       object};
   Transaction& loser = owner(youngest);
-  if (only_reads(loser) && loser.phase == Phase::running) return make_view(loser, failure, now);
-  abort(loser, failure);
+  if (only_reads(loser) && loser.phase == Phase::running)
+    return transactions_.make_view(loser, failure, now);
+  transactions_.abort(loser, failure);
 }
 
-void Transactions::overrule(std::uint64_t id, const Transaction& waiter, ObjectId object,
-                            Time now) {
-  if (find(id) == nullptr) return;  // It was in the way more than once.
-  Transaction& holder = *find(id);
+void Waits::overrule(std::uint64_t id, const Transaction& waiter, ObjectId object, Time now) {
+  if (transactions_.find(id) == nullptr) return;  // It was in the way more than once.
+  Transaction& holder = *transactions_.find(id);
   ++overrulings_;
   const Failure failure{
       Cause::conflict,
@@ -303,25 +333,18 @@ void Transactions::overrule(std::uint64_t id, const Transaction& waiter, ObjectI
                   describe(waiter.owner, waiter.label), describe(object),
                   protocol::advice_to_claim),
       object};
-  if (holder.granted_in != 0 && !holder.waiting()) {
-    Duration& turn = lesson_of(holder.awaited, now).turn;
-    turn = std::min(std::max(turn, 2 * (now - holder.granted_at)), settings_.longest_patience / 2);
+  if (holder.wait.granted_in != 0 && !holder.waiting()) {
+    Duration& turn = lesson_of(holder.wait.awaited, now).turn;
+    turn = std::min(std::max(turn, 2 * (now - holder.wait.granted_at)),
+                    settings_.longest_patience / 2);
   }
   ask_for_answer(holder.owner, now);  // Its link may have slowed.
   if (holder.wrote) {
     probe<"writer overruled">();
-    return abort(holder, failure);
+    return transactions_.abort(holder, failure);
   }
   probe<"reader overruled">();
-  make_view(holder, failure, now);
-}
-
-// C11: all that it has read is still current, so it can read on in this state.
-void Transactions::make_view(Transaction& holder, const Failure& failure, Time now) {
-  const Session& session = holder.owner;
-  session.mailbox().overrule(holder.key, failure, now);
-  sessions_.wake(session);
-  withdraw(holder, failure);
+  transactions_.make_view(holder, failure, now);
 }
 
 }  // namespace strake::core
