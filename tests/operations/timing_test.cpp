@@ -17,7 +17,8 @@ TEST_F(Timing, ShowsHowBusyTheThreadsAre) {
               prints(AllOf(ContainsRegex("threads +[0-9]+ [a-z]+: [0-9]+% busy"),
                            ContainsRegex("wait for a worker +half"))));
   EXPECT_THAT(get("/metrics"), AllOf(HasSubstr("strake_thread_running_seconds_total{kind=\"log\"}"),
-                                     ContainsRegex("strake_worker_wait_seconds_count [1-9]")));
+                                     ContainsRegex("strake_worker_wait_seconds_count [1-9]"),
+                                     HasSubstr("strake_admission_waiting{reason=\"store\"} 0")));
 }
 
 TEST_F(Timing, ShowsEachSessionsTrafficAndRoundTrip) {

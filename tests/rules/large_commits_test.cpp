@@ -109,6 +109,7 @@ TEST_F(UploadTurns, U4LargeCommitsArriveOneAtATimeAndASmallOnePassesThem) {
   commits.reserve(importers.size());
   for (int i = 0; i < 4; ++i) commits.push_back(importers[i].start_commit(imports[i]));
   pass(500ms);
+  EXPECT_EQ(status().at("admission").at("limit"), "memory");
   Transaction small = a.db.begin();
   set(small, p, "1");
   EXPECT_NO_THROW(small.commit());
@@ -268,6 +269,7 @@ TEST_F(LargeCommits, U2ThatWaitArePassedByASmallOne) {
   commits.reserve(importers.size());
   for (int i = 0; i < 4; ++i) commits.push_back(importers[i].start_commit(imports[i]));
   pass(1500ms);
+  EXPECT_EQ(status().at("admission").at("limit"), "store");
   Transaction small = a.db.begin();
   set(small, p, "1");
   EXPECT_NO_THROW(small.commit());

@@ -127,6 +127,19 @@ TEST_F(Jams, KeepTheirBacklogOutOfTheLockTable) {
   EXPECT_LE(status().at("lock_waits").size(), settings.jam + 1);
 }
 
+TEST_F(Jams, AreNamedInTheStatusWhileTheyLast) {
+  const nlohmann::json during = status().at("admission");
+  EXPECT_EQ(during.at("limit"), "contention");
+  const std::size_t waiting = during.at("reasons").at("contention").at("waiting");
+  EXPECT_GE(waiting, 1U);
+  EXPECT_LE(waiting, size - settings.jam);
+  resume_disk();
+  ASSERT_TRUE(updates.back().done_within(2 * moment));
+  const nlohmann::json after = status().at("admission");
+  EXPECT_EQ(after.at("limit"), "none");
+  EXPECT_EQ(after.at("reasons").at("contention").at("held"), size - settings.jam);
+}
+
 TEST_F(Jams, EndAsSoonAsTheirCauseDoes) {
   resume_disk();
   EXPECT_TRUE(updates.back().done_within(2 * moment));

@@ -20,6 +20,7 @@ Report::Report(const Parts& core, Time now)
       fetch_disk(core.traffic.fetch_disk.sum()),
       fetch_scan(core.traffic.fetch_scan.sum()),
       commit_waits(core.committer.times().histograms()),
+      admission(core.admission.figures()),
       counters{{"commits", core.committer.commits()},
                {"slow_commits", core.committer.times().slow_commits()},
                {"messages_received", core.traffic.messages_received},

@@ -75,6 +75,7 @@ struct Report {
   Latencies fetch_disk;
   Latencies fetch_scan;
   CommitTimes::Histograms commit_waits;
+  AdmissionControl::Figures admission;
   std::vector<std::pair<const char*, std::uint64_t>> counters;
 
  private:

@@ -126,6 +126,20 @@ Json describe(std::vector<T> items, Rank rank) {
   return list;
 }
 
+// The limit is the reason for which most wait.
+Json describe(const AdmissionControl::Figures& core, LineFigures fresh_work) {
+  Json json{{"limit", "none"}};
+  std::uint64_t most = 0;
+  for (const auto& [reason, line] :
+       {std::pair("cpu", fresh_work), std::pair("contention", core.contention),
+        std::pair("memory", core.memory), std::pair("store", core.store)}) {
+    json["reasons"][reason] = {{"waiting", line.waiting}, {"held", line.held}};
+    if (line.waiting > most) json["limit"] = reason;
+    most = std::max(most, line.waiting);
+  }
+  return json;
+}
+
 Json problems(const StoreStatus& store, const HostReport& host) {
   Json list = host.problems;
   if (!store.damage.empty()) list.push_back(store.damage);
@@ -153,6 +167,7 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
             {"metrics", host.metrics_address},
             {"problems", problems(store, host)},
             {"notes", host.notes},
+            {"admission", describe(admission, host.fresh_work)},
             {"store", describe(store)}};
   if (host.archive) {
     json["archive"] = {{"commit", host.archive->through},

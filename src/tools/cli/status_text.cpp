@@ -84,6 +84,7 @@ class Summary {
                      count("messages_received"), count("pages_sent"), count("locks_granted"))},
         {"contention", fmt::format("{} callbacks, {} overrulings, {} deadlocks", count("callbacks"),
                                    count("overrulings"), count("deadlocks"))},
+        {"admission", admission()},
         {"threads", threads()},
         {"wait for a worker", waits("worker_wait")},
         {"wait for the core", waits("core_wait")},
@@ -121,6 +122,17 @@ class Summary {
 
   [[nodiscard]] std::uint64_t gained(const std::string& path) const {
     return now(path) - (earlier_ ? earlier_->at(Json::json_pointer(path)).get<std::uint64_t>() : 0);
+  }
+
+  [[nodiscard]] std::string admission() const {
+    std::string text = "limit: " + cell(status_.at("admission").at("limit"));
+    for (const auto& [reason, line] : status_.at("admission").at("reasons").items()) {
+      const std::uint64_t held = gained("/admission/reasons/" + reason + "/held");
+      if (held > 0 || line.at("waiting") > 0)
+        text += fmt::format("; {} held for {}, {} waiting", held, cell(reason),
+                            cell(line.at("waiting")));
+    }
+    return text;
   }
 
   [[nodiscard]] std::string size(const std::string& name) const {

@@ -2,15 +2,10 @@
 #include <algorithm>
 #include <list>
 
+#include "base/line_figures.hpp"
 #include "core/transactions/transaction.hpp"
 
 namespace strake::core {
-
-// How many wait in a line now, and how many ever have.
-struct LineFigures {
-  std::uint64_t waiting = 0;
-  std::uint64_t held = 0;
-};
 
 // Transactions in the order that they are to go on. Any of them can leave at once.
 class Line {

@@ -5,6 +5,7 @@
 
 #include "base/containers.hpp"
 #include "base/latencies.hpp"
+#include "base/line_figures.hpp"
 #include "protocol/replies.hpp"
 #include "store/accounts.hpp"
 
@@ -34,6 +35,7 @@ struct HostReport {
   std::vector<std::string> notes;  // What an operator should know, though the server is healthy.
   Latencies flushes;
   Latencies worker_waits;  // Of requests that have arrived, until a worker takes them up.
+  LineFigures fresh_work;  // That has given way to begun work.
   std::vector<Threads> threads;
   HashMap<std::string, Link> links;  // By the client's address.
   std::optional<Archive> archive;

@@ -33,6 +33,7 @@ ServiceHost::ServiceHost(core::Settings settings, std::size_t pool_bytes, Store&
   timer_->set(LeaseClock::now());
   server_health_.set_client_reporter([this](core::HostReport& report) {
     report.worker_waits = workers_.waits();
+    report.fresh_work = workers_.backlog();
     for (const auto& [id, connection] : connections()) connection->describe(report);
   });
 }

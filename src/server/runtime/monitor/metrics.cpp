@@ -1,6 +1,7 @@
 #include "runtime/monitor/metrics.hpp"
 
 #include <array>
+#include <span>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -80,6 +81,11 @@ constexpr auto thread_metrics = std::to_array<Metric>({
     {"thread_runnable_seconds_total", "runnable_seconds", "Time that they have waited for a CPU."},
 });
 
+constexpr auto admission_metrics = std::to_array<Metric>({
+    {"admission_waiting", "waiting", "Transactions that are held back now, for each reason."},
+    {"admission_held_total", "held", "Times that one has been held back."},
+});
+
 constexpr auto cluster_metrics = std::to_array<Metric>({
     {"cluster_term", "/cluster/term", "Rises with each takeover."},
     {"cluster_members", "/cluster/members", "Members of the cluster."},
@@ -128,12 +134,13 @@ std::string histogram(const Metric& metric, const Json& status) {
                             latencies.at("total_seconds").dump(), count);
 }
 
-std::string thread_samples(const Json& threads) {
+// One sample of each metric for each of `groups`, whose name is the value of `label`.
+std::string labelled_samples(std::span<const Metric> some, const char* label, const Json& groups) {
   std::string text;
-  for (const Metric& metric : thread_metrics) {
+  for (const Metric& metric : some) {
     text += heading(metric);
-    for (const auto& [kind, figures] : threads.items()) {
-      text += fmt::format("strake_{}{{kind={}}} {}\n", metric.name, Json(kind).dump(),
+    for (const auto& [name, figures] : groups.items()) {
+      text += fmt::format("strake_{}{{{}={}}} {}\n", metric.name, label, Json(name).dump(),
                           number(figures.at(metric.source)));
     }
   }
@@ -159,7 +166,8 @@ std::string prometheus_text(const Json& status) {
   std::string text;
   for (const Metric& metric : metrics) text += sample(metric, status);
   for (const Metric& metric : histograms) text += histogram(metric, status);
-  text += thread_samples(status.at("threads"));
+  text += labelled_samples(thread_metrics, "kind", status.at("threads"));
+  text += labelled_samples(admission_metrics, "reason", status.at("admission").at("reasons"));
   if (status.contains("cluster")) text += cluster_samples(status);
   return text;
 }

@@ -120,6 +120,7 @@ class Scheduler {
     {
       const Latched hold(latch_);
       line(place).push_back(std::move(waiting));
+      if (place == Place::backlog) ++held_;
       // A task cannot have another turn until this one has ended, and then its worker is free.
       if (&task != running_here) call = call_for_help(now);
     }
@@ -131,6 +132,11 @@ class Scheduler {
   [[nodiscard]] Latencies waits() {
     const Latched hold(latch_);
     return waits_;
+  }
+
+  [[nodiscard]] LineFigures backlog() {
+    const Latched hold(latch_);
+    return {line(Place::backlog).size(), held_};
   }
 
   // A thread's life.
@@ -330,6 +336,7 @@ class Scheduler {
   HashMap<std::uint64_t, std::shared_ptr<Task>> tasks_ STRAKE_GUARDED_BY(latch_);
   std::uint64_t last_number_ STRAKE_GUARDED_BY(latch_) = doorbell_number;
   Latencies waits_ STRAKE_GUARDED_BY(latch_);
+  std::uint64_t held_ STRAKE_GUARDED_BY(latch_) = 0;  // In the backlog, ever.
 };
 
 Task::Task() : state_(absent) {}
@@ -380,5 +387,7 @@ void Workers::stop() {
 void Workers::add(const std::shared_ptr<Task>& task) { scheduler_->add(task); }
 
 Latencies Workers::waits() const { return scheduler_->waits(); }
+
+LineFigures Workers::backlog() const { return scheduler_->backlog(); }
 
 }  // namespace strake::server

@@ -5,6 +5,7 @@
 
 #include "base/alarm.hpp"
 #include "base/latencies.hpp"
+#include "base/line_figures.hpp"
 #include "store/disk/directory.hpp"
 
 namespace strake::server {
@@ -86,6 +87,8 @@ class Workers {
   void add(const std::shared_ptr<Task>& task);
   // How long tasks in front have waited for their turns.
   [[nodiscard]] Latencies waits() const;
+  // Of fresh work.
+  [[nodiscard]] LineFigures backlog() const;
 
  private:
   void stop();
