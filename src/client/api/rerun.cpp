@@ -56,13 +56,11 @@ class Reruns {
     ++inherited_.retries;
   }
 
-  // The next attempt will queue for a lost object before reading it. That is only for objects that
-  // it writes: mere readers in the writers' queue would make it longer than it can serve.
   void learn_from(Attempt& ended) {
     inherited_.reservation = ended.take_reservation();
     const ObjectId lost = inherited_.last_loss = ended.lost_write().value_or(ObjectId{});
-    if (lost != ObjectId{} && std::ranges::count(inherited_.contested, lost) == 0) {
-      inherited_.contested.push_back(lost);
+    if (lost != ObjectId{} && std::ranges::count(inherited_.lost_writes, lost) == 0) {
+      inherited_.lost_writes.push_back(lost);
     }
   }
 

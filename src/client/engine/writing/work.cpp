@@ -38,7 +38,7 @@ Work::Work(Client& client, Inheritance inherited)
     : client_(client),
       participant_(client, introduce(inherited, client.now())),
       id_given_(inherited.id.has_value()),
-      contested_(std::move(inherited.contested)),
+      lost_writes_(std::move(inherited.lost_writes)),
       reservation_(std::move(inherited.reservation)),
       to_reserve_(!reservation_.empty()) {
   Lock lock = participant_.lock();
@@ -70,11 +70,11 @@ std::optional<Object> Work::find_in_update(ObjectId id) {
   if (to_reserve_) take_reservation();
   if (const auto* write = writes_.find(id))
     return write->adds ? find_sum(id, *write) : lend(*write);
-  return std::erase(contested_, id) > 0 ? reader_.find_for_update(id) : reader_.find(id);
+  return reader_.find(id);
 }
 
 void Work::find_prefetched(std::span<const ObjectId> ids, std::span<std::optional<Object>> found) {
-  if (is_view() || ids.size() == 1 || !contested_.empty()) {
+  if (is_view() || ids.size() == 1) {
     std::ranges::transform(ids, found.begin(), [this](ObjectId id) { return find(id); });
     return;
   }
@@ -113,10 +113,6 @@ std::optional<Object> Work::lend(const WriteSet::Write& write) {
 
 bool Work::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
   if (to_reserve_) take_reservation();
-  // Sharing a contested object first would bring back the deadlock that made it so.
-  for (const ObjectId id : std::vector(contested_)) {
-    if (std::ranges::find(ids, id) != ids.end()) std::ignore = find(id);
-  }
   if (!writes_.may_cover()) return reader_.prefetch(ids, page_bytes);
   SmallVector<ObjectId, 2> shared;
   std::ranges::remove_copy_if(ids, std::back_inserter(shared),

@@ -18,9 +18,8 @@ struct Inheritance {
   ObjectId last_loss{};  // The write over which the last attempt lost.
   bool queues = false;   // Behind others that have lost twice near that.
   Reservation reservation;
-  std::vector<ObjectId>
-      contested;        // Unless reserved, these are locked for update as they are read.
-  bool yields = false;  // Housekeeping: it never makes another transaction lose.
+  std::vector<ObjectId> lost_writes;  // An add to one of these reads it first.
+  bool yields = false;                // Housekeeping: it never makes another transaction lose.
 };
 
 // One attempt at a transaction, on objects as pages store them. Used by one thread at a time.
@@ -37,8 +36,7 @@ class Work {
   [[nodiscard]] Client& client() const { return client_; }
   [[nodiscard]] bool is_view() const { return participant_.is_view(); }
   [[nodiscard]] std::optional<Object> find(ObjectId id) {
-    return writes_.empty() && contested_.empty() && !to_reserve_ ? reader_.find(id)
-                                                                 : find_in_update(id);
+    return writes_.empty() && !to_reserve_ ? reader_.find(id) : find_in_update(id);
   }
   // As find() for each of several internal objects, which have been prefetched.
   void find_prefetched(std::span<const ObjectId> ids, std::span<std::optional<Object>> found);
@@ -277,7 +275,7 @@ class Work {
   Reader reader_{client_, participant_, orders_};
   TransactionId id_;
   bool id_given_ = false;
-  std::vector<ObjectId> contested_;
+  std::vector<ObjectId> lost_writes_;
   Reservation reservation_;
   bool to_reserve_ = false;
   bool ran_to_end_ = false;

@@ -15,7 +15,7 @@ bool Work::add(ObjectId id, std::uint64_t offset, std::uint64_t amount) {
   const Adds adds(earlier != nullptr ? earlier->bytes.bytes() : Bytes());
   const bool too_wide =
       pages_added_to_.size() == limits::pages_added_to && !pages_added_to_.contains(page_of(id));
-  if (adds.is_full() || too_wide || std::ranges::count(contested_, id) > 0 ||
+  if (adds.is_full() || too_wide || std::ranges::count(lost_writes_, id) > 0 ||
       reader_.has_locked(id)) {
     return false;
   }

@@ -22,10 +22,6 @@ void Work::take_reservation() {
   if (footprint.known || footprint.has_enclosed) return;
   probe<"rerun reserved what it had used">();
   footprint.begin.reserved = reservation_;
-  std::erase_if(contested_, [&](ObjectId id) {
-    const auto page = std::ranges::find(reservation_, page_of(id), &protocol::Reserved::page);
-    return page != reservation_.end() && page->written.contains(serial_of(id));
-  });
   reader_.refresh(lock, reservation_);
   reserved_at_ = client_.now();
 }
