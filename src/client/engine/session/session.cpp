@@ -14,8 +14,11 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): most message
 
 namespace {
 
-// From this many reruns on, an update locks each unretained object before it reads it.
+// An update that keeps losing locks each unretained object before it reads it, so that it cannot
+// starve. Each read then takes a round trip with all its locks held, which keeps others waiting. So
+// it must have lost this many runs, and the time of this many round trips.
 constexpr std::uint32_t optimistic_runs = 3;
+constexpr int optimistic_round_trips = 100;
 constexpr std::size_t least_usual_pages = 24;
 constexpr std::size_t most_usual_pages = 200;
 // Of serials, in all the bases of one fetch. With these they take a sixteenth of a frame.
@@ -167,7 +170,10 @@ bool Session::is_fresh_for(const Footprint& update, Time now) const {
 }
 
 PageCache::Copy* Session::tracked_for(const Footprint& update, PageId page) {
-  return update.begin.retries < optimistic_runs ? tracked(page) : nullptr;
+  const Begin& begin = update.begin;
+  const bool locks_first =
+      begin.retries >= optimistic_runs && begin.age / optimistic_round_trips >= begin.round_trip;
+  return locks_first ? nullptr : tracked(page);
 }
 
 bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects& wanted, Time now) {
