@@ -95,6 +95,49 @@ TEST_F(BusyAreas, LetAWholeCrowdFinish) {
   EXPECT_LT(now() - start, 3 * size * 3ms);
 }
 
+class Relays : public Stage {
+ protected:
+  Relays() : Stage({.store = {}}) {}
+};
+
+// With readers between every two, each writer would take as long as a reader thinks.
+TEST_F(Relays, LetAQueueOfWritersGoFasterThanItsReaders) {
+  constexpr int size = 10;
+  constexpr Duration thought = 3ms;
+  std::deque<Actor> crowd;
+  for (int i = 0; i < 2 * size; ++i) crowd.emplace_back(world, std::to_string(i));
+  const Duration start = now() + 2 * size * moment;
+  const auto is_on = [&] { return now() < start + 1s; };
+  int writes = 0;
+  int reads = 0;
+  std::vector<Pending<void>> loops;
+  loops.reserve(crowd.size());
+  for (int i = 0; i < size; ++i) {
+    loops.push_back(crowd[i].start([&, i] {
+      for (pass(start - now()); is_on(); ++writes) {
+        crowd[i].db.update([&](Transaction& txn) {
+          txn.read_for_update(p);
+          set(txn, p, "1");
+        });
+      }
+    }));
+    loops.push_back(crowd[size + i].start([&, i] {
+      for (pass(start - now()); is_on(); ++reads) {
+        crowd[size + i].db.update([&](Transaction& txn) {
+          const std::string seen = get(txn, p);
+          pass(thought);
+          set(txn, objects.many[i], seen);
+        });
+      }
+    }));
+  }
+  for (auto& loop : loops) loop.get();
+  RecordProperty("writes", writes);
+  RecordProperty("reads", reads);
+  EXPECT_GT(writes, 1s / thought);
+  EXPECT_GT(reads, writes);
+}
+
 class Jams : public PopularStage {
  protected:
   static constexpr std::size_t size = 12;

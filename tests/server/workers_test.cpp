@@ -205,6 +205,8 @@ TEST_F(Turns, OfTheBacklogOnlyTrickleWhileThereIsAlwaysNews) {
   })->continue_later(PendingReply::Work::fresh);
   EXPECT_TRUE(eventually([&] { return turns == count; }));
   EXPECT_GE(LeaseClock::now() - began, (count - 1) * server::Workers::fresh_work_interval);
+  EXPECT_EQ(workers->backlog().held, count);
+  EXPECT_EQ(workers->backlog().waiting, 0U);
   workers.reset();
 }
 
