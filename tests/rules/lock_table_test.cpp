@@ -153,6 +153,15 @@ TEST_F(Locks, ACertifierThatIsBetweenSlicesDoesNotComeToLocksThatItHasLost) {
   EXPECT_TRUE(table.await_certification(a, 1));
 }
 
+TEST_F(Locks, ACertifierThatIsBetweenSlicesAwaitsTheReaderOfAFileThatItComesToRead) {
+  ASSERT_TRUE(take(b, Mode::s));
+  ASSERT_TRUE(take(a, Mode::ix));
+  ASSERT_FALSE(table.await_certification(a, 0));
+  table.impose(a, file, Lock::of(Mode::is), {});
+  ASSERT_TRUE(table.await_certification(a));
+  EXPECT_TRUE(LockTable::blocked(a));
+}
+
 TEST_F(Locks, ALenientWriterThatTakesMoreWakesTheReadersThatMayNowPass) {
   const Granule page = Granule::of(PageId{9});
   const auto write = [&](Locker& locker, Serial last) {

@@ -146,8 +146,7 @@ bool LockTable::await_certification(Locker& locker, std::size_t most) {
       continue;
     }
     if (!hold->lock.bars_readers) begin_relay(*hold);
-    Wait& wait = queue_to_certify(*hold);
-    if (must_wait(locker, *wait.entry, wait.lock, wait.ticket)) unsettle(wait);
+    queue_to_certify(*hold);
   }
   if (locker.passed_ < locker.pass_.size()) return false;
   if (locker.unsettled_.empty()) return true;
@@ -158,7 +157,7 @@ bool LockTable::await_certification(Locker& locker, std::size_t most) {
   return true;
 }
 
-LockTable::Wait& LockTable::queue_to_certify(Hold& hold) {
+void LockTable::queue_to_certify(Hold& hold) {
   hold.to_certify = true;
   Wait& wait = hold.locker->waits_.emplace_back();
   wait.locker = hold.locker;
@@ -167,7 +166,7 @@ LockTable::Wait& LockTable::queue_to_certify(Hold& hold) {
   wait.lock.only_adds = hold.lock.only_adds;
   wait.lock.certified = true;
   enqueue(wait);
-  return wait;
+  if (must_wait(*wait.locker, *wait.entry, wait.lock, wait.ticket)) unsettle(wait);
 }
 
 // The last writer in the queue is left out, so nobody is overruled for barring readers who would
@@ -191,7 +190,10 @@ void LockTable::begin_relay(const Hold& hold) {
 }
 
 void LockTable::certify(Locker& locker) {
-  check(!blocked(locker), "a certified lock has no other readers");
+  for (const Wait& wait : locker.waits_) {
+    check(!must_wait(locker, *wait.entry, wait.lock, wait.ticket),
+          "a certified lock has no other readers");
+  }
   for (const auto& [granule, hold] : locker.holds_) hold->lock.certified = true;
   locker.certified_ = true;
   locker.lenient_ = false;

@@ -95,7 +95,7 @@ class LockTable {
                                                         Changes changes = all_locked) const;
   // Records a read that has already happened and is not overwritten, ahead of the queue.
   void impose(Locker& locker, Wish& read, Time now);
-  // Likewise an intention with which nothing conflicts, for page locks that it has had `since`.
+  // Likewise an intention, for page locks that it has had `since`.
   void impose(Locker& locker, Granule granule, const Lock& intention, Time since);
   [[nodiscard]] bool holds(const Locker& locker, Granule granule) const;
   [[nodiscard]] std::optional<Lock> lock_of(const Locker& locker, Granule granule) const;
@@ -218,7 +218,7 @@ class LockTable {
                                                                const ObjectSet& read);
   Hold& grant(Locker& locker, Entry& entry, const Lock& lock, Time now);
   void widen(Hold& hold, const Lock& lock, Time now);
-  static Wait& queue_to_certify(Hold& hold);
+  static void queue_to_certify(Hold& hold);
   void date_grant(Hold& hold, const Lock& lock, Time now) const;
   static void unsettle(Wait& wait);
   void drop(Hold& hold);
