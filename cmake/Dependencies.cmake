@@ -5,6 +5,7 @@ find_package(Threads REQUIRED)
 
 if(STRAKE_PROGRAMS)
   find_package(CLI11 2 REQUIRED)
+  find_package(GnuTLS 3.7 REQUIRED)
   find_package(nlohmann_json 3 REQUIRED)
   find_package(simdjson 3 REQUIRED)
   find_package(spdlog REQUIRED)

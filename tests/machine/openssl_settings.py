@@ -1,4 +1,4 @@
-"""The system's OpenSSL settings do not matter."""
+"""The system's OpenSSL and GnuTLS settings do not matter."""
 
 import sys
 from pathlib import Path
@@ -19,6 +19,16 @@ def work_under(sections):
     # Unlike the `strake` program, the library's host does load them.
     host = "import strake, sys; strake.connect(sys.argv[1], timeout=60).status_json()"
     succeed(attempt(*launcher, sys.executable, "-c", host, url))
+
+
+def test_gnutls_without_ed25519_and_with_a_key_log():
+    Path("gnutls.config").write_text(
+        "[overrides]\ninsecure-sig = eddsa-ed25519\ndisabled-version = tls1.3\n"
+    )
+    settings = ("GNUTLS_SYSTEM_PRIORITY_FILE=gnutls.config", "SSLKEYLOGFILE=keys.log")
+    server = Server(launcher=("env", *settings))
+    succeed(patient_cli("put", "frame", "--url", server.url, input="steel"))
+    assert not Path("keys.log").exists()
 
 
 def tls_defaults(setting):

@@ -1,1 +1,1 @@
-strake_test(net_test strake_link strake_test_support)
+strake_test(net_test strake_link strake_tls strake_test_support)

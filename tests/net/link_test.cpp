@@ -14,6 +14,7 @@
 #include "net/intake.hpp"
 #include "net/url.hpp"
 #include "support/server_process.hpp"
+#include "tls/server_tls.hpp"
 
 namespace strake::net {
 namespace {
@@ -68,7 +69,7 @@ class EchoServer {
 
   asio::io_context context_;
   std::string key_ = random_hex(key_bytes);
-  TlsContext tls_ = TlsContext::server(key_);
+  TlsContext tls_ = server::server_tls(key_);
   tcp::acceptor acceptor_{context_, {asio::ip::address_v4::loopback(), 0}};
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   std::jthread thread_;

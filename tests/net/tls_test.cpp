@@ -3,9 +3,11 @@
 #include <thread>
 
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 
 #include "net/channel.hpp"
 #include "net/crypto.hpp"
+#include "tls/server_tls.hpp"
 
 namespace strake::net {
 namespace {
@@ -20,8 +22,27 @@ void count_key_updates(int sent, int /*version*/, int type, const void* message,
   }
 }
 
-// A channel sends frames to plain OpenSSL, which sends them all back with a new key each time.
-TEST(Tls, KeysAreUpdatedBeforeTheyWearOut) {
+OpenSslPointer<SSL> plain_openssl(bool accepts) {
+  const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  OpenSslPointer<SSL> peer(SSL_new(context.get()), SSL_free);
+  if (!accepts) {
+    SSL_set_connect_state(peer.get());
+    return peer;
+  }
+  const auto key = load_key(random_hex(key_bytes));
+  const OpenSslPointer<X509> certificate(X509_new(), X509_free);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 0);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 0);
+  X509_set_pubkey(certificate.get(), key.get());
+  X509_sign(certificate.get(), key.get(), nullptr);
+  EXPECT_EQ(SSL_use_cert_and_key(peer.get(), certificate.get(), key.get(), nullptr, 1), 1);
+  SSL_set_accept_state(peer.get());
+  return peer;
+}
+
+// A channel sends frames to plain OpenSSL, which sends them all back, with a new key for each of
+// the first `peers_updates` records. Says how often the channel updated its own.
+int updates_while_echoed(TlsContext tls, bool peer_accepts, int peers_updates) {
   asio::io_context context;
   tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
   Socket socket(context);
@@ -31,19 +52,18 @@ TEST(Tls, KeysAreUpdatedBeforeTheyWearOut) {
 
   int updates = 0;
   std::jthread echo([&] {
-    const auto peer = TlsContext::server(random_hex(key_bytes)).new_connection();
+    const auto peer = plain_openssl(peer_accepts);
     SSL_set_fd(peer.get(), accepted.native_handle());
     SSL_set_msg_callback(peer.get(), count_key_updates);
     SSL_set_msg_callback_arg(peer.get(), &updates);
     std::array<char, 16 << 10> record{};
     for (int size = 0; (size = SSL_read(peer.get(), record.data(), record.size())) > 0;) {
-      SSL_key_update(peer.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+      if (peers_updates-- > 0) SSL_key_update(peer.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
       SSL_write(peer.get(), record.data(), size);
     }
     SSL_set_quiet_shutdown(peer.get(), 1);
   });
 
-  TlsContext tls = TlsContext::client();
   tls.records_per_key = 10;
   Channel channel(tls, std::move(socket));
   while (!channel.handshake()) std::this_thread::yield();
@@ -56,7 +76,18 @@ TEST(Tls, KeysAreUpdatedBeforeTheyWearOut) {
   }
   shutdown(descriptor, SHUT_WR);
   echo.join();
-  EXPECT_THAT(updates, testing::AllOf(testing::Ge(19), testing::Le(25)));
+  return updates;
+}
+
+TEST(Tls, KeysAreUpdatedBeforeTheyWearOut) {
+  EXPECT_THAT(updates_while_echoed(TlsContext::client(), true, 1000),
+              testing::AllOf(testing::Ge(19), testing::Le(25)));
+}
+
+// The server takes more than eight updates in a second for an attack.
+TEST(Tls, AServersKeysAreUpdatedBeforeTheyWearOut) {
+  EXPECT_THAT(updates_while_echoed(server::server_tls(random_hex(key_bytes)), false, 8),
+              testing::AllOf(testing::Ge(19), testing::Le(25)));
 }
 
 TEST(Tls, MessagesOfAnySizeFollowTheQueuedFramesInOrder) {
@@ -67,7 +98,7 @@ TEST(Tls, MessagesOfAnySizeFollowTheQueuedFramesInOrder) {
   near.connect(acceptor.local_endpoint());
   acceptor.accept(far);
   Channel client(TlsContext::client(), std::move(near));
-  Channel server(TlsContext::server(random_hex(key_bytes)), std::move(far));
+  Channel server(server::server_tls(random_hex(key_bytes)), std::move(far));
   for (bool done = false; !done;) {
     const bool client_done = client.handshake();
     done = server.handshake() && client_done;

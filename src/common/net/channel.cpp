@@ -1,10 +1,8 @@
 #include "net/channel.hpp"
 
 #include <fmt/core.h>
-#include <openssl/ssl.h>
 
 #include "base/codec.hpp"
-#include "net/openssl_use.hpp"
 #include "net/sockets.hpp"
 
 namespace strake::net {
@@ -23,70 +21,12 @@ static_assert(limits::server_frame < 1U << length_bits);
 
 }  // namespace
 
-// OpenSSL's own socket transport would raise SIGPIPE, write each 16 KiB record with a system call
-// of its own, and read until the socket refuses.
-struct Channel::Transport {
-  static Channel& of(BIO* bio) { return *static_cast<Channel*>(BIO_get_data(bio)); }
-
-  static int read(BIO* bio, char* to, int room) {
-    Channel& channel = of(bio);
-    BIO_clear_retry_flags(bio);
-    if (!std::exchange(channel.has_read_, true)) {
-      const sockets::Transfer got = sockets::receive(channel.descriptor_, to, room);
-      channel.drained_ = std::cmp_less(got.size, room);
-      channel.bytes_read_ += got.size;
-      if (got.size > 0) return static_cast<int>(got.size);
-      if (got.ended) channel.read_error_ = got.error;
-    }
-    BIO_set_retry_read(bio);
-    return -1;
-  }
-
-  static int write(BIO* bio, const char* from, int size) {
-    Channel& channel = of(bio);
-    std::vector<char>& sealed = channel.sealed_;
-    // If this fails, so will write_sealed().
-    const std::size_t sent = channel.lone_record_ && sealed.empty()
-                                 ? sockets::send(channel.descriptor_, from, size).size
-                                 : 0;
-    try {
-      sealed.insert(sealed.end(), from + sent, from + size);
-    } catch (const std::bad_alloc&) {
-      return -1;
-    }
-    return size;
-  }
-
-  static long control(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
-    return command == BIO_CTRL_FLUSH ? 1 : 0;
-  }
-
-  static BIO* attach(Channel& channel) {
-    const OpenSslUse use;
-    static const BIO_METHOD* const method = [] {
-      BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "strake");
-      if (made == nullptr) throw std::bad_alloc();
-      BIO_meth_set_read(made, read);
-      BIO_meth_set_write(made, write);
-      BIO_meth_set_ctrl(made, control);
-      return made;
-    }();
-    BIO* bio = BIO_new(method);
-    if (bio == nullptr) throw std::bad_alloc();
-    BIO_set_data(bio, &channel);
-    BIO_set_init(bio, 1);
-    return bio;
-  }
-};
-
 Channel::Channel(const TlsContext& tls, Socket socket)
     : socket_(std::move(socket)),
       descriptor_(static_cast<int>(socket_.native_handle())),
-      tls_(tls.new_connection()),
+      tls_(tls.open(*this)),
       records_per_key_(tls.records_per_key) {
   sockets::prepare(descriptor_);
-  BIO* transport = Transport::attach(*this);
-  SSL_set_bio(tls_.get(), transport, transport);
 }
 
 Channel::~Channel() {
@@ -94,16 +34,39 @@ Channel::~Channel() {
   if (withdrawn_) sockets::close(descriptor_);
 }
 
+std::size_t Channel::pull(std::span<std::byte> room) noexcept {
+  if (std::exchange(has_read_, true)) return 0;
+  const sockets::Transfer got =
+      sockets::receive(descriptor_, reinterpret_cast<char*>(room.data()), room.size());
+  drained_ = got.size < room.size();
+  bytes_read_ += got.size;
+  if (got.ended) read_error_ = got.error;
+  return got.size;
+}
+
+bool Channel::push(Bytes bytes) noexcept try {
+  const auto* from = reinterpret_cast<const char*>(bytes.data());
+  // If this fails, so will write_sealed().
+  const std::size_t sent =
+      lone_record_ && sealed_.empty() ? sockets::send(descriptor_, from, bytes.size()).size : 0;
+  sealed_.insert(sealed_.end(), from + sent, from + bytes.size());
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
 void Channel::probe_silence(bool wanted) const { sockets::probe_silence(descriptor_, wanted); }
 
 void Channel::limit_unsent(int bytes) const { sockets::limit_unsent(descriptor_, bytes); }
 
-bool Channel::handshake() {
-  const OpenSslUse use;
-  const bool done = SSL_do_handshake(tls_.get()) == 1;
+bool Channel::handshake() try {
+  const bool done = tls_->handshake();
   flush();  // A new socket has room for all of a handshake.
   if (!done) end_turn();
   return done;
+} catch (const Disconnected&) {
+  flush();  // An alert tells the other end why.
+  throw;
 }
 
 std::optional<Buffer> Channel::receive(std::size_t limit) {
@@ -132,8 +95,8 @@ std::optional<protocol::Frame> Channel::receive_frame(std::size_t limit) {
 }
 
 bool Channel::trickled(Time now) {
-  // OpenSSL gives nothing of a record until it has all of it.
-  return trickle_.note(bytes_read_, body_ != nullptr || SSL_has_pending(tls_.get()) != 0, now);
+  // TLS gives nothing of a record until it has all of it.
+  return trickle_.note(bytes_read_, body_ != nullptr || tls_->has_pending(), now);
 }
 
 // Memory follows the bytes that have come, not the size that the other end claims.
@@ -147,12 +110,10 @@ void Channel::make_room(std::size_t size) {
 
 bool Channel::fill(std::span<std::byte> part) {
   while (filled_ < part.size()) {
-    if (has_read_ && !read_error_ && SSL_has_pending(tls_.get()) == 0) {
-      has_read_ = false;  // Asking OpenSSL would cost about as much as a small message does.
-      return false;
-    }
-    std::size_t size = 0;
-    if (SSL_read_ex(tls_.get(), part.data() + filled_, part.size() - filled_, &size) != 1) {
+    // Asking the library in vain would cost about as much as a small message does.
+    const bool may_have_more = !has_read_ || tls_->has_pending();
+    const std::size_t size = may_have_more ? tls_->read(part.subspan(filled_)) : 0;
+    if (size == 0) {
       end_turn();
       return false;
     }
@@ -161,9 +122,8 @@ bool Channel::fill(std::span<std::byte> part) {
   return true;
 }
 
-// OpenSSL has stopped: either it needs more than this turn's read gave, or the connection is over.
+// The session needs more than this turn's read gave.
 void Channel::end_turn() {
-  if (BIO_should_retry(SSL_get_rbio(tls_.get())) == 0) throw Disconnected(take_tls_error());
   if (read_error_ == 0) throw Disconnected("the other end closed it");
   if (read_error_) throw Disconnected(sockets::describe(*read_error_));
   has_read_ = false;
@@ -239,13 +199,13 @@ void Channel::seal(Bytes plain) {
   const std::size_t records = (plain.size() + record - 1) / record;
   if (records_ += records; records_ > records_per_key_) {
     records_ = records;
-    if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return abandon_output();
+    if (!tls_->update_key()) return abandon_output();
   }
   lone_record_ = records == 1;
   if (!lone_record_) sealed_.reserve(plain.size() + sealing_overhead);
-  const int size = SSL_write(tls_.get(), plain.data(), static_cast<int>(plain.size()));
+  const bool written = tls_->write(plain);
   lone_record_ = false;
-  if (size <= 0) abandon_output();
+  if (!written) abandon_output();
 }
 
 // What the other end has sent can still be read: it may say why it has gone.

@@ -1,7 +1,6 @@
 #pragma once
 #include <array>
 #include <optional>
-#include <stdexcept>
 #include <vector>
 
 #include <boost/asio/basic_stream_socket.hpp>
@@ -20,17 +19,11 @@ namespace strake::net {
 namespace asio = boost::asio;
 using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
 
-// The connection has ended, or what came over it was not TLS.
-class Disconnected : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
 // Frames over TLS, each two bits of kind, 30 bits of length, and the bytes. Both ends use it.
 //
 // No call blocks, and each does a bounded amount of work: one read or one write of a `slice`, so
 // that a thread can serve many channels in turn. One thread at a time may use it.
-class Channel {
+class Channel final : private TlsPipe {
  public:
   static constexpr std::size_t slice = std::size_t{64} << 10;
 
@@ -49,7 +42,7 @@ class Channel {
   [[nodiscard]] bool handshake();
   // Has TCP ask, after each silent second, whether the other end still knows the connection.
   void probe_silence(bool wanted) const;
-  [[nodiscard]] std::string server_key() const { return net::server_key(*tls_); }
+  [[nodiscard]] std::string server_key() const { return tls_->server_key(); }
 
   // The next frame. If there is none, call again when it is readable; never wait before that.
   // Throws Disconnected, or Malformed if the frame is longer than `limit`.
@@ -114,7 +107,6 @@ class Channel {
   void close();
 
  private:
-  struct Transport;  // What OpenSSL reads from and writes to.
   static constexpr std::size_t record = std::size_t{16} << 10;  // The most that TLS seals at once.
   using Plain = SmallVector<std::byte, record>;
 
@@ -126,6 +118,9 @@ class Channel {
       if (error != asio::error::operation_aborted) then();
     });
   }
+
+  std::size_t pull(std::span<std::byte> room) noexcept override;
+  bool push(Bytes bytes) noexcept override;
 
   bool fill(std::span<std::byte> part);
   void make_room(std::size_t size);
@@ -144,7 +139,7 @@ class Channel {
   Socket socket_;
   const int descriptor_;
   bool withdrawn_ = false;
-  OpenSslPointer<SSL> tls_;
+  const std::unique_ptr<TlsSession> tls_;
   const std::size_t records_per_key_;
   std::size_t records_ = 0;  // Sent under the present key.
 

@@ -1,6 +1,7 @@
 #include "net/tls.hpp"
 
 #include <openssl/err.h>
+#include <openssl/ssl.h>
 #include <strake/errors.hpp>
 
 #include "net/crypto.hpp"
@@ -8,9 +9,6 @@
 
 namespace strake::net {
 namespace {
-
-// The most that one system call reads.
-constexpr std::size_t read_ahead = std::size_t{64} << 10;
 
 void require(bool succeeded) {
   if (!succeeded) throw Error("cannot set up TLS: " + take_tls_error());
@@ -28,8 +26,7 @@ void replace_system_settings(SSL_CTX* context) {
               "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") == 1 &&
           SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
           // As strong as the server's key. P-384 would keep a returning crowd waiting for seconds.
-          SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
-          SSL_CTX_set_num_tickets(context, 0) == 1);
+          SSL_CTX_set1_groups_list(context, "X25519") == 1);
 }
 
 std::string public_part(const EVP_PKEY* key) {
@@ -41,21 +38,85 @@ std::string public_part(const EVP_PKEY* key) {
   return to_hex(raw);
 }
 
-// TLS wants a certificate, but this one only carries the key.
-OpenSslPointer<X509> certify(EVP_PKEY& key) {
-  OpenSslPointer<X509> certificate(X509_new_ex(OpenSslUse::library(), nullptr), X509_free);
-  require(certificate != nullptr);
-  X509_NAME* name = X509_get_subject_name(certificate.get());
-  require(X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC,
-                                     reinterpret_cast<const unsigned char*>("strake"), -1, -1,
-                                     0) == 1 &&
-          X509_set_issuer_name(certificate.get(), name) == 1 &&
-          ASN1_TIME_set_string(X509_getm_notBefore(certificate.get()), "700101000000Z") == 1 &&
-          ASN1_TIME_set_string(X509_getm_notAfter(certificate.get()), "99991231235959Z") == 1 &&
-          X509_set_pubkey(certificate.get(), &key) == 1 &&
-          X509_sign(certificate.get(), &key, nullptr) > 0);
-  return certificate;
+// OpenSSL's own socket transport would raise SIGPIPE, write each 16 KiB record with a system call
+// of its own, and read until the socket refuses.
+BIO* bio_for(TlsPipe& pipe) {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "strake");
+    if (made == nullptr) throw std::bad_alloc();
+    BIO_meth_set_read(made, [](BIO* bio, char* to, int room) {
+      BIO_clear_retry_flags(bio);
+      const auto span = std::as_writable_bytes(std::span(to, room));
+      const std::size_t size = static_cast<TlsPipe*>(BIO_get_data(bio))->pull(span);
+      if (size > 0) return static_cast<int>(size);
+      BIO_set_retry_read(bio);
+      return -1;
+    });
+    BIO_meth_set_write(made, [](BIO* bio, const char* from, int size) {
+      const auto bytes = std::as_bytes(std::span(from, size));
+      return static_cast<TlsPipe*>(BIO_get_data(bio))->push(bytes) ? size : -1;
+    });
+    BIO_meth_set_ctrl(made, [](BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+      return command == BIO_CTRL_FLUSH ? 1L : 0L;
+    });
+    return made;
+  }();
+  BIO* bio = BIO_new(method);
+  if (bio == nullptr) throw std::bad_alloc();
+  BIO_set_data(bio, &pipe);
+  BIO_set_init(bio, 1);
+  return bio;
 }
+
+class ClientSession final : public TlsSession {
+ public:
+  ClientSession(SSL_CTX& context, TlsPipe& pipe) : tls_(nullptr, free_connection) {
+    const OpenSslUse use;
+    tls_.reset(SSL_new(&context));
+    require(tls_ != nullptr);
+    SSL_set_connect_state(tls_.get());
+    BIO* bio = bio_for(pipe);
+    SSL_set_bio(tls_.get(), bio, bio);
+  }
+
+  bool handshake() override {
+    const OpenSslUse use;
+    if (SSL_do_handshake(tls_.get()) == 1) return true;
+    require_starved();
+    return false;
+  }
+
+  std::size_t read(std::span<std::byte> room) override {
+    std::size_t size = 0;
+    if (SSL_read_ex(tls_.get(), room.data(), room.size(), &size) == 1) return size;
+    require_starved();
+    return 0;
+  }
+
+  [[nodiscard]] bool has_pending() const override { return SSL_has_pending(tls_.get()) != 0; }
+
+  bool write(Bytes plain) override {
+    return SSL_write(tls_.get(), plain.data(), static_cast<int>(plain.size())) > 0;
+  }
+
+  bool update_key() override {
+    return SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1;
+  }
+
+  [[nodiscard]] std::string server_key() const override {
+    const OpenSslUse use;
+    const X509* certificate = SSL_get0_peer_certificate(tls_.get());
+    return certificate == nullptr ? std::string() : public_part(X509_get0_pubkey(certificate));
+  }
+
+ private:
+  // OpenSSL has stopped: either it needs more than the pipe gave, or the connection is over.
+  void require_starved() const {
+    if (BIO_should_retry(SSL_get_rbio(tls_.get())) == 0) throw Disconnected(take_tls_error());
+  }
+
+  OpenSslPointer<SSL> tls_;
+};
 
 }  // namespace
 
@@ -70,55 +131,25 @@ OpenSslPointer<EVP_PKEY> load_key(std::string_view private_key) {
   return key;
 }
 
-TlsContext::TlsContext(const SSL_METHOD* method) : context_(nullptr, SSL_CTX_free) {
+TlsContext TlsContext::client() {
   const OpenSslUse use;
-  context_.reset(SSL_CTX_new_ex(OpenSslUse::library(), nullptr, method));
-  SSL_CTX* context = context_.get();
+  SSL_CTX* const context = SSL_CTX_new_ex(OpenSslUse::library(), nullptr, TLS_client_method());
   require(context != nullptr);
+  const std::shared_ptr<SSL_CTX> shared(context, SSL_CTX_free);
   replace_system_settings(context);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_read_ahead(context, 1);
-  SSL_CTX_set_default_read_buffer_len(context, read_ahead);
+  SSL_CTX_set_default_read_buffer_len(context, TlsSession::read_ahead);
   // Idle connections hold no buffers, and busy ones reuse memory that is in the CPU's cache.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-}
-
-TlsContext TlsContext::client() {
-  TlsContext tls(TLS_client_method());
   // The handshake still proves that the server holds the certificate's key.
   SSL_CTX_set_cert_verify_callback(
-      tls.context_.get(), [](X509_STORE_CTX* /*chain*/, void* /*unused*/) { return 1; }, nullptr);
-  return tls;
-}
-
-TlsContext TlsContext::server(std::string_view private_key) {
-  TlsContext tls(TLS_server_method());
-  const auto key = load_key(private_key);
-  require(SSL_CTX_use_certificate(tls.context_.get(), certify(*key).get()) == 1 &&
-          SSL_CTX_use_PrivateKey(tls.context_.get(), key.get()) == 1);
-  return tls;
-}
-
-OpenSslPointer<SSL> TlsContext::new_connection() const {
-  const OpenSslUse use;
-  OpenSslPointer<SSL> connection(SSL_new(context_.get()), free_connection);
-  require(connection != nullptr);
-  if (SSL_CTX_get0_certificate(context_.get()) != nullptr) {
-    SSL_set_accept_state(connection.get());
-  } else {
-    SSL_set_connect_state(connection.get());
-  }
-  return connection;
+      context, [](X509_STORE_CTX* /*chain*/, void* /*unused*/) { return 1; }, nullptr);
+  return {[shared](TlsPipe& pipe) { return std::make_unique<ClientSession>(*shared, pipe); }};
 }
 
 std::string public_key_of(std::string_view private_key) {
   return public_part(load_key(private_key).get());
-}
-
-std::string server_key(const SSL& connection) {
-  const OpenSslUse use;
-  const X509* certificate = SSL_get0_peer_certificate(&connection);
-  return certificate == nullptr ? std::string() : public_part(X509_get0_pubkey(certificate));
 }
 
 std::string take_tls_error() {

@@ -9,7 +9,7 @@
 #   monitor/      Metrics over HTTP
 #   ./            Starting and stopping a server
 #   cluster/      Hosting a member
-strake_library(strake_runtime strake_serving strake_etcd nlohmann_json::nlohmann_json
+strake_library(strake_runtime strake_serving strake_etcd strake_tls nlohmann_json::nlohmann_json
                spdlog::spdlog)
 file(GLOB parts CONFIGURE_DEPENDS */*.cpp)
 target_sources(strake_runtime PRIVATE ${parts})

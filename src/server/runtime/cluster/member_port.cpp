@@ -7,6 +7,7 @@
 #include "folder/member_file.hpp"
 #include "net/crypto.hpp"
 #include "runtime/listener/listener.hpp"
+#include "tls/server_tls.hpp"
 
 namespace strake::server {
 namespace {
@@ -37,7 +38,7 @@ MemberPort::MemberPort(net::asio::io_context& context, const cluster::Address& s
     : context_(context),
       acceptor_(listen_on(context, listening_for(port_of(self, Port::members)),
                           "`strake cluster replace` and --address")),
-      tls_(net::TlsContext::server(private_key)),
+      tls_(server_tls(private_key)),
       self_(self.name),
       secret_(std::move(secret)),
       process_(process),

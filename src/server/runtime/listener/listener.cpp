@@ -11,6 +11,7 @@
 #include "net/crypto.hpp"
 #include "runtime/connections/complaints.hpp"
 #include "runtime/listener/errors.hpp"
+#include "tls/server_tls.hpp"
 
 namespace strake::server {
 namespace {
@@ -94,7 +95,7 @@ Listener::Listener(asio::io_context& context, tcp::acceptor acceptor, const Fold
     : context_(context),
       acceptor_(std::move(acceptor)),
       patrol_timer_(context),
-      tls_(net::TlsContext::server(folder.keys().tls)),
+      tls_(server_tls(folder.keys().tls)),
       command_secret_(command_secret(folder.keys())),
       capacity_(capacity),
       routing_(routing) {

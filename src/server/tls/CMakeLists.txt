@@ -1,0 +1,1 @@
+strake_library(strake_tls strake_net GnuTLS::GnuTLS)
