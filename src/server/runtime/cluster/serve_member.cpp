@@ -15,8 +15,6 @@
 namespace strake::server {
 namespace {
 
-constexpr std::size_t most_listener_helpers = 4;
-
 void require_no_twin(const Folder& folder, const cluster::Address& self) {
   try {
     const Contact contact(folder, std::chrono::milliseconds(500));
@@ -62,7 +60,7 @@ void serve_member(const ServeOptions& options, const Folder& folder, Descriptor 
   Routing routing({});
   const std::size_t capacity = connections_within(file_limit);
   Listener listener(context, std::move(acceptor), folder, capacity, routing,
-                    std::clamp<std::size_t>(net::cpu_share(), 1, most_listener_helpers));
+                    Listener::HangUps::expected);
   AnchorKeeper anchor(folder, address);
   const MemberResources resources{
       options, folder, disk, workers, alarm, anchor, lineage_of(folder.directory()), archive};

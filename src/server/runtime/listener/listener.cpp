@@ -9,6 +9,7 @@
 #include "base/codec.hpp"
 #include "core/core.hpp"
 #include "net/crypto.hpp"
+#include "net/threads.hpp"
 #include "runtime/connections/complaints.hpp"
 #include "runtime/listener/errors.hpp"
 #include "tls/server_tls.hpp"
@@ -26,6 +27,10 @@ constexpr Duration time_to_say_hello = 10s;
 // Less than a client's patience, so that it hears why nobody serves.
 constexpr Duration longest_hold = 3s;
 constexpr std::size_t most_pending_clients = 4096;
+// The rest of a crowd waits in the kernel's queue. Accepting it would only fill the places of
+// pending clients, and turn away those whose handshakes are half done.
+constexpr std::size_t most_handshakes_in_pool = 256;
+constexpr std::size_t most_handshakers = 8;
 // Seats that only pending clients may take, so that a full server can say that it is full.
 constexpr std::size_t spare_connections = 16;
 constexpr auto patrol_interval = 100ms;
@@ -91,21 +96,23 @@ tcp::acceptor listen_on(asio::io_context& context, const net::Address& address, 
 }
 
 Listener::Listener(asio::io_context& context, tcp::acceptor acceptor, const Folder& folder,
-                   std::size_t capacity, Routing& routing, std::size_t helpers)
+                   std::size_t capacity, Routing& routing, HangUps hang_ups)
     : context_(context),
       acceptor_(std::move(acceptor)),
       patrol_timer_(context),
       tls_(server_tls(folder.keys().tls)),
       command_secret_(command_secret(folder.keys())),
       capacity_(capacity),
-      routing_(routing) {
-  if (helpers > 0)
-    helpers_.emplace(JobPool::Settings{"strake-door", helpers, Priority::background});
+      routing_(routing),
+      hang_ups_(hang_ups),
+      handshakers_({"strake-door", std::clamp<std::size_t>(net::cpu_share(), 1, most_handshakers),
+                    Priority::background}) {
   patrol();
 }
 
 void Listener::accept() {
-  accepting_ = true;
+  accepting_ = handshakes_in_pool_ < most_handshakes_in_pool;
+  if (!accepting_) return;
   acceptor_.async_accept(context_.get_executor(), [this](error_code error, net::Socket socket) {
     if (error) {  // Out of files or memory. The next patrol tries again.
       complain("a new client", error.message());
@@ -141,10 +148,10 @@ void Listener::attend(std::uint64_t number, Step step) {
   try {
     if (step(found->second)) return;
   } catch (const net::Disconnected& error) {
-    // A cluster's clients dial several members, and hang up on all but one.
-    if (!helpers_)
+    if (hang_ups_ == HangUps::logged) {
       complain(incoming_client.peer.address,
                fmt::format("its connection ended early: {}", error.what()));
+    }
   } catch (const Malformed& error) {
     refuse(incoming_client, Cause::misuse,
            fmt::format("the server cannot accept the first message: {}", error.what()));
@@ -159,13 +166,11 @@ void Listener::attend(std::uint64_t number, Step step) {
 void Listener::listen_to(std::uint64_t number) {
   attend(number, [&](PendingClient& pending_client) {
     const auto& channel = pending_client.incoming_client.channel;
-    if (!pending_client.shaken && helpers_) {
+    if (!pending_client.shaken) {
       shake_hands_elsewhere(number, channel);
       return true;
     }
-    pending_client.shaken = pending_client.shaken || channel->handshake();
-    const auto frame =
-        pending_client.shaken ? channel->receive(protocol::most_hello_bytes) : std::nullopt;
+    const auto frame = channel->receive(protocol::most_hello_bytes);
     if (frame) return receive(number, pending_client, *frame);
     channel->when_readable([this, number] { listen_to(number); });
     return true;
@@ -174,10 +179,12 @@ void Listener::listen_to(std::uint64_t number) {
 
 // The listener leaves the channel alone until the result is back.
 void Listener::shake_hands_elsewhere(std::uint64_t number, std::shared_ptr<net::Channel> channel) {
-  helpers_->post([this, number, channel = std::move(channel)] {
+  ++handshakes_in_pool_;
+  handshakers_.post([this, number, channel = std::move(channel)] {
     std::packaged_task<bool()> step([&] { return channel->handshake(); });
     step();
     asio::post(context_, [this, number, shaken = step.get_future().share()] {
+      if (--handshakes_in_pool_ == most_handshakes_in_pool / 2 && !accepting_) accept();
       attend(number, [&](PendingClient& pending_client) {
         pending_client.shaken = shaken.get();
         const auto go_on = [this, number] { listen_to(number); };

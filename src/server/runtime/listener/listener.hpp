@@ -14,16 +14,19 @@ namespace strake::server {
 [[nodiscard]] net::asio::ip::tcp::acceptor listen_on(net::asio::io_context& context,
                                                      const net::Address& address, const char* flag);
 
-// Accepts connections, does their TLS handshakes and authenticates them. Its thread serves no
-// admitted client, so pending clients can slow only each other. Commands that change accounts stay
-// pending, and so do not count against the limit on sessions (the *seats*). So do clients that wait
-// for a primary, since only a server that serves knows the accounts.
+// Accepts connections, has a pool do their TLS handshakes, and authenticates them. Those threads
+// serve no admitted client, so pending clients can slow only each other. Commands that change
+// accounts stay pending, and so do not count against the limit on sessions (the *seats*). So do
+// clients that wait for a primary, since only a server that serves knows the accounts.
 class Listener {
  public:
-  // Keeps at most `capacity` connections open, admitted ones included. With `helpers`, that many
-  // more threads shake hands, for the crowd that comes after a failover.
+  // A cluster's clients dial several members, and hang up on all but one.
+  enum class HangUps : std::uint8_t { logged, expected };
+
+  // Keeps at most `capacity` connections open, admitted ones included.
   Listener(net::asio::io_context& context, net::asio::ip::tcp::acceptor acceptor,
-           const Folder& folder, std::size_t capacity, Routing& routing, std::size_t helpers = 0);
+           const Folder& folder, std::size_t capacity, Routing& routing,
+           HangUps hang_ups = HangUps::logged);
 
   // Sees to those that wait. Call it, on any thread, after the routing has changed or its host
   // may serve again.
@@ -65,13 +68,15 @@ class Listener {
   const std::string command_secret_;
   const std::size_t capacity_;
   Routing& routing_;
+  const HangUps hang_ups_;
 
   bool accepting_ = false;
   std::shared_ptr<const void> seats_ =
       std::make_shared<char>();  // Each incoming client holds a copy.
   PendingClients pending_clients_;
   std::uint64_t arrivals_ = 0;
-  std::optional<JobPool> helpers_;
+  std::size_t handshakes_in_pool_ = 0;
+  JobPool handshakers_;
 };
 
 }  // namespace strake::server
