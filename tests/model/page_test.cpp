@@ -77,6 +77,55 @@ TEST(Redo, GivesTheSamePageAppliedTogetherOrInTurn) {
   }
 }
 
+TEST(Redo, GivesTheSameBytesInPlaceAndLeavesSharersAlone) {
+  Dice dice(6);
+  int in_place = 0;
+  for (int round = 0; round < 2000; ++round) {
+    PlainPage model = random_page(dice);
+    Page page = build(model);
+    for (int commit = 0; commit < 12; ++commit) {
+      const PlainPage before = model;
+      const Page sharer = dice.one_in(3) ? page : build(model);
+      const std::byte* const image = page.encoded().data();
+      RedoBuilder builder;
+      add_random_changes(dice, 7, builder, model);
+      const Redo redo = builder.finish();
+      apply_redo_to(page, {&redo.pages().front().records, 1});
+      ASSERT_EQ(text_of(page.encoded().bytes()), text_of(build(model).encoded().bytes()));
+      ASSERT_EQ(page.has_stubs(), build(model).has_stubs());
+      ASSERT_EQ(plain(sharer), before);
+      if (model != before && page.encoded().data() == image) ++in_place;
+    }
+  }
+  EXPECT_GT(in_place, 20);
+}
+
+TEST(Page, JoinsLikeAMapAndLeavesSharersAlone) {
+  Dice dice(7);
+  for (int round = 0; round < 3000; ++round) {
+    const PlainPage older = random_page(dice);
+    PlainPage newer = random_page(dice);
+    if (dice.one_in(2)) {  // Objects that keep their sizes are changed in place.
+      newer = older;
+      for (auto& [serial, object] : newer) std::ranges::fill(object.second, 'n');
+    }
+    const ObjectSet theirs = random_set(dice);
+    const ObjectSet own = (dice.one_in(2) ? ObjectSet::all() : random_set(dice)).without(theirs);
+    PlainPage joined;
+    for (const auto& object : older) {
+      if (own.contains(object.first)) joined.insert(object);
+    }
+    for (const auto& object : newer) {
+      if (theirs.contains(object.first)) joined.insert(object);
+    }
+    Page page = build(older);
+    const Page sharer = dice.one_in(3) ? page : build(older);
+    page.join(own, build(newer), theirs);
+    ASSERT_EQ(text_of(page.encoded().bytes()), text_of(build(joined).encoded().bytes()));
+    ASSERT_EQ(plain(sharer), older);
+  }
+}
+
 TEST(Redo, NamesThePagesAndObjectsThatItChanges) {
   RedoBuilder builder;
   builder.put(object_id(3, 1), Kind::plain, bytes_of("abc"));

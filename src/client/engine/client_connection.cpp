@@ -42,7 +42,8 @@ void Client::on_connected(Link::Attempt attempt) {
 void Client::on_frame(Link::Attempt attempt, Bytes frame) {
   Lock lock(mutex_, std::defer_lock);
   try {
-    auto decoded = decode<protocol::ServerFrame>(frame);
+    // Only notices have Buffers of their own, and nothing keeps a notice.
+    auto decoded = decode<protocol::ServerFrame>(Decoder::borrowing(frame));
     lock.lock();
     if (!heeds(attempt) || broken_) return;
     ++counters_.messages_received;

@@ -50,7 +50,7 @@ inline std::byte* copy_bytes(Bytes bytes, std::byte* to) {
   return std::copy_n(bytes.data(), bytes.size(), to);
 }
 
-// Immutable bytes, shared by copies and by threads.
+// Bytes that are shared by copies and by threads, and are immutable while they are.
 class Buffer {
  public:
   Buffer() = default;
@@ -87,6 +87,12 @@ class Buffer {
   [[nodiscard]] const std::byte* data() const { return data_.get(); }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] Bytes bytes() const { return {data(), size_}; }
+  // The bytes, to be changed, if it alone keeps them alive. Otherwise null.
+  [[nodiscard]] std::byte* if_unshared() {
+    // Counting one more owner orders what follows after other threads' last use of the bytes.
+    const bool is_alone = data_.use_count() == 1 && std::shared_ptr(data_).use_count() == 2;
+    return is_alone ? const_cast<std::byte*>(data()) : nullptr;  // NOLINT(*-const-cast)
+  }
   // Keeps all of the bytes alive.
   [[nodiscard]] Buffer part(std::size_t offset, std::size_t size) const {
     return {data_, bytes().subspan(offset, size)};

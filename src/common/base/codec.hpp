@@ -222,6 +222,12 @@ class Decoder {
   // copied, and so may be unaligned.
   Decoder(const Buffer& source, std::size_t least_shared)
       : rest_(source.bytes()), source_(&source), least_shared_(least_shared) {}
+  // A Buffer that is a field by itself then points into `bytes`, which must outlive it.
+  [[nodiscard]] static Decoder borrowing(Bytes bytes) {
+    Decoder decoder(bytes);
+    decoder.borrows_ = true;
+    return decoder;
+  }
   [[nodiscard]] bool done() const { return rest_.empty(); }
   // Whether it has met an addition of a later release.
   [[nodiscard]] bool skipped() const { return skipped_; }
@@ -273,7 +279,9 @@ class Decoder {
     } else if constexpr (Scalar<T>) {
       value = load<T>(take(sizeof value).data());
     } else if constexpr (SelfChecking<T>) {
+      const bool borrows = std::exchange(borrows_, false);
       value = T::parse(make<layout, std::remove_cvref_t<decltype(value.encoded())>>());
+      borrows_ = borrows;
     } else if constexpr (List<T>) {
       const std::uint32_t count = get_count<layout>();
       value.clear();  // Its field may have a default.
@@ -313,9 +321,13 @@ class Decoder {
   void read(Buffer& buffer) {
     const Bytes bytes = take(get_count<layout>());
     if (bytes.empty()) return;
-    const bool shares = source_ != nullptr && bytes.size() >= least_shared_;
-    buffer =
-        shares ? source_->part(bytes.data() - source_->data(), bytes.size()) : Buffer::copy(bytes);
+    if (borrows_) {
+      buffer = Buffer::borrow(bytes);
+    } else if (source_ != nullptr && bytes.size() >= least_shared_) {
+      buffer = source_->part(bytes.data() - source_->data(), bytes.size());
+    } else {
+      buffer = Buffer::copy(bytes);
+    }
   }
 
   template <CodecLayout layout, class T>
@@ -427,6 +439,7 @@ class Decoder {
   Bytes rest_;
   const Buffer* source_ = nullptr;
   std::size_t least_shared_ = 0;
+  bool borrows_ = false;
   bool skipped_ = false;
   bool understood_ = true;  // All that was skipped could be, or has a stand-in.
 };

@@ -6,8 +6,8 @@
 
 #include "base/check.hpp"
 #include "base/codec.hpp"
-#include "base/containers.hpp"
 #include "model/remnant.hpp"
+#include "model/splice.hpp"
 
 namespace strake {
 namespace {
@@ -32,12 +32,8 @@ Page Page::build(std::span<const Object> objects, std::span<std::byte>& room) {
     store<std::uint64_t>(image, objects.size());
     std::size_t begin = slot_offset(objects.size());
     for (std::size_t index = 0; const Object& object : objects) {
-      const auto end = static_cast<std::uint32_t>(begin + object.bytes.size());
-      const auto kind = static_cast<std::uint32_t>(object.kind) << Slot::kind_shift;
-      store(image + slot_offset(index++), Slot{object.serial, kind | end});
-      if (end % 8 != 0) store<std::uint64_t>(image + padded(end) - 8, 0);
-      copy_bytes(object.bytes, image + begin);
-      begin = padded(end);
+      write_object(image, index++, begin, object);
+      begin += padded(object.bytes.size());
     }
   };
   const auto borrow = [&] {
@@ -127,23 +123,15 @@ std::size_t Page::count_in(const ObjectSet& serials) const {
 }
 
 Page Page::select(const ObjectSet& serials) const {
-  SmallVector<Object, 64> some;
-  for_each_in(serials, [&](const Object& object) { some.push_back(object); });
-  return some.size() == count_ ? *this : build({some.data(), some.size()});
+  Splice some;
+  some.add_both(*this, serials, Page(), {});
+  return some.finish();
 }
 
-Page Page::join(const ObjectSet& own, const Page& other, const ObjectSet& theirs) const {
-  SmallVector<Object, 64> mine;
-  for_each_in(own, [&](const Object& object) { mine.push_back(object); });
-  SmallVector<Object, 64> both;
-  auto next = mine.begin();
-  other.for_each_in(theirs, [&](const Object& object) {
-    while (next != mine.end() && next->serial < object.serial) both.push_back(*next++);
-    both.push_back(object);
-  });
-  if (both.empty()) return mine.size() == count_ ? *this : build({mine.data(), mine.size()});
-  both.insert(both.end(), next, mine.end());
-  return mine.empty() && both.size() == other.count_ ? other : build({both.data(), both.size()});
+void Page::join(const ObjectSet& own, const Page& other, const ObjectSet& theirs) {
+  Splice both;
+  both.add_both(*this, own, other, theirs);
+  both.finish_into(*this);
 }
 
 Page Page::replace(const ObjectSet& serials, const Page& newer) const {
@@ -152,7 +140,9 @@ Page Page::replace(const ObjectSet& serials, const Page& newer) const {
     for (const ObjectSet::Range range : serials.ranges()) left->loss.serials.remove(range);
     return left->as_page();
   }
-  return join(ObjectSet::all().without(serials), newer, serials);
+  Splice both;
+  both.add_both(*this, ObjectSet::all().without(serials), newer, serials);
+  return both.finish();
 }
 
 }  // namespace strake

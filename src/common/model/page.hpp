@@ -20,7 +20,8 @@ struct Object {
   Bytes bytes;
 };
 
-// An immutable image of a page's objects, the same in memory, on the wire and on disk.
+// An image of a page's objects, the same in memory, on the wire and on disk. Its bytes never change
+// while another Page shares them.
 //
 //   u64 count
 //   count x { u32 serial, ascending; u32 kind << 30 | offset of the object's end }
@@ -61,7 +62,7 @@ class Page {
 
   [[nodiscard]] Object operator[](std::size_t index) const {
     const Slot here = slot(index);
-    const std::size_t begin = index == 0 ? slot_offset(count_) : padded(slot(index - 1).end());
+    const std::size_t begin = offset_of(index);
     return {here.serial, here.kind(), {image_.data() + begin, here.end() - begin}};
   }
 
@@ -106,8 +107,8 @@ class Page {
   [[nodiscard]] Page select(const ObjectSet& serials) const;
   // This page with all that it has in `serials` replaced by what `newer` has there.
   [[nodiscard]] Page replace(const ObjectSet& serials, const Page& newer) const;
-  // What this page has in `own` and `other` has in `theirs`. The two sets share no serial.
-  [[nodiscard]] Page join(const ObjectSet& own, const Page& other, const ObjectSet& theirs) const;
+  // Becomes what it has in `own` and `other` has in `theirs`. The two sets share no serial.
+  void join(const ObjectSet& own, const Page& other, const ObjectSet& theirs);
   [[nodiscard]] std::size_t count_in(const ObjectSet& serials) const;
   // Calls `each(Object)` for the objects in `serials`, in order.
   template <class Each>
@@ -121,6 +122,8 @@ class Page {
   }
 
  private:
+  friend class Splice;
+
   struct Slot {
     static constexpr int kind_shift = 30;
     Serial serial;
@@ -164,6 +167,19 @@ class Page {
   static constexpr std::size_t slot_offset(std::size_t index) { return 8 + index * sizeof(Slot); }
   [[nodiscard]] Slot slot(std::size_t index) const {
     return load<Slot>(image_.data() + slot_offset(index));
+  }
+  // Where an object begins, or for count() where the image ends.
+  [[nodiscard]] std::size_t offset_of(std::size_t index) const {
+    return index == 0 ? slot_offset(count_) : padded(slot(index - 1).end());
+  }
+  // With its slot and its padding.
+  static void write_object(std::byte* image, std::size_t index, std::size_t begin,
+                           const Object& object) {
+    const auto end = static_cast<std::uint32_t>(begin + object.bytes.size());
+    const auto kind = static_cast<std::uint32_t>(object.kind) << Slot::kind_shift;
+    store(image + slot_offset(index), Slot{object.serial, kind | end});
+    if (end % 8 != 0) store<std::uint64_t>(image + padded(end) - 8, 0);
+    copy_bytes(object.bytes, image + begin);
   }
 
   Buffer image_;

@@ -5,6 +5,7 @@
 
 #include "base/codec.hpp"
 #include "model/redo_record.hpp"
+#include "model/splice.hpp"
 
 namespace strake {
 namespace {
@@ -63,27 +64,30 @@ namespace {
 // A page's objects while redo is applied. Bytes are copied only when they are patched.
 class Draft {
  public:
-  explicit Draft(const Page& base) : objects_(base.objects()) {}
-  [[nodiscard]] Page finish() const { return Page::build(objects_); }
-
-  void apply(Bytes change) {
-    merged_.clear();
-    merged_.reserve(objects_.size() + 8);
-    auto old = objects_.begin();
-    for (Bytes records = change; !records.empty();) {
-      const RedoRecord record = RedoRecord::take(records);
-      if (record.operation == Operation::clear) old = objects_.end();
-      while (old != objects_.end() && old->serial < record.object.serial) merged_.push_back(*old++);
-      const bool exists = old != objects_.end() && old->serial == record.object.serial;
-      if (record.operation == Operation::put) merged_.push_back(record.object);
-      if (record.operation == Operation::patch && exists) merged_.push_back(patched(*old, record));
-      if (exists) ++old;
-    }
-    merged_.insert(merged_.end(), old, objects_.end());
-    objects_.swap(merged_);
+  Draft(const Page& base, std::span<const Bytes> changes) {
+    warm(base.encoded().bytes());
+    for (const Bytes change : changes) warm(change, limits::page);
+    objects_->add(base, 0, base.count());
+    for (const Bytes change : changes) apply(change);
   }
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+
+  [[nodiscard]] const Splice& objects() const { return *objects_; }
 
  private:
+  void apply(Bytes change) {
+    Splice& old = *std::exchange(objects_, objects_ == &one_ ? &other_ : &one_);
+    for (Bytes records = change; !records.empty();) {
+      const RedoRecord record = RedoRecord::take(records);
+      if (record.operation == Operation::clear) old.clear();
+      const std::optional<Object> before = objects_->take_until(record.object.serial, old);
+      if (record.operation == Operation::put) objects_->add(record.object);
+      if (record.operation == Operation::patch && before) objects_->add(patched(*before, record));
+    }
+    objects_->take_all(old);
+  }
+
   Object patched(Object object, const RedoRecord& patch) {
     const auto size = patch.patched_size(object);
     if (!size) return object;
@@ -94,8 +98,9 @@ class Draft {
     return {object.serial, object.kind, copy};
   }
 
-  std::vector<Object> objects_;
-  std::vector<Object> merged_;
+  Splice one_;
+  Splice other_;
+  Splice* objects_ = &one_;  // The other is empty between changes.
   std::map<Serial, std::vector<std::byte>> patched_;
 };
 
@@ -244,11 +249,12 @@ ObjectSet added_to_by(const PageRedo& redo) {
 Page apply_redo(const Page& base, std::span<const Bytes> changes) {
   if (changes.empty()) return base;
   if (auto left = Remnant::of(base)) return apply_to_remnant(std::move(*left), changes);
-  warm(base.encoded().bytes());
-  for (const Bytes change : changes) warm(change, limits::page);
-  Draft draft(base);
-  for (const Bytes change : changes) draft.apply(change);
-  return draft.finish();
+  return Draft(base, changes).objects().finish();
+}
+
+void apply_redo_to(Page& page, std::span<const Bytes> changes) {
+  if (page.whole()) return Draft(page, changes).objects().finish_into(page);
+  page = apply_redo(page, changes);
 }
 
 bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget) {

@@ -89,6 +89,8 @@ void for_each_adds(const PageRedo& redo, const std::function<void(ObjectId, Adds
 [[nodiscard]] bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget);
 // `base` after each of `changes`, the `records` of its PageRedos, oldest first.
 [[nodiscard]] Page apply_redo(const Page& base, std::span<const Bytes> changes);
+// As `page = apply_redo(page, changes)`, but in place where it can be, as Splice says.
+void apply_redo_to(Page& page, std::span<const Bytes> changes);
 // The fewest whole records at the front that take `size` bytes, or else all.
 [[nodiscard]] Bytes first_records(Bytes records, std::size_t size);
 // The page that a remnant stands for, given the image that was damaged.

@@ -76,16 +76,15 @@ void PageCache::keep_if_room(PageId page, const Page& image, CommitNumber versio
   advance_generation();
 }
 
-void PageCache::set_image(Copy& copy, Page image) {
-  const std::size_t growth = image.size() - copy.image.size();  // It wraps if the page shrinks.
+void PageCache::note_resized(Copy& copy, std::size_t old_size) {
+  const std::size_t growth = copy.image.size() - old_size;  // It wraps if the page shrinks.
   bytes_ += growth;
   copy.page_size = static_cast<std::uint32_t>(
       std::max<std::ptrdiff_t>(static_cast<std::ptrdiff_t>(copy.page_size + growth), 0));
-  copy.image = std::move(image);
 }
 
 void PageCache::rewrite(Copy& copy, Page image, const PageRedo& redo, CommitNumber commit) {
-  set_image(copy, std::move(image));
+  note_resized(copy, std::exchange(copy.image, std::move(image)).size());
   if (!copy.known.is_all()) copy.known.add(replaced_by(redo));
   if (!redo.clears) copy.used.add(redo.objects);
   // The sum depends on others' adds too.
@@ -117,7 +116,10 @@ void PageCache::take_changes(Changes& changes) {
     for (; next != changes.end() && next->first == page; ++next) {
       if (take_change(copy, *next->second)) redo.push_back(next->second->redo.bytes());
     }
-    if (!redo.empty()) set_image(copy, apply_redo(copy.image, {redo.data(), redo.size()}));
+    if (redo.empty()) continue;
+    const std::size_t old_size = copy.image.size();
+    apply_redo_to(copy.image, {redo.data(), redo.size()});
+    note_resized(copy, old_size);
   }
 }
 

@@ -49,7 +49,7 @@ class PageCache {
   // a memory miss, and taking one step for all of them at a time lets those overlap.
   enum class Warm : std::uint8_t { copy, slots, image };
   template <class Items, class PageOf>
-  void warm(const Items& items, PageOf page_of_item, Warm how_far = Warm::copy) {
+  void warm(Items&& items, PageOf page_of_item, Warm how_far = Warm::copy) {
     SmallVector<const Copy*, most_warmed> found;
     for (const auto& item : items) {
       const Copy* copy = find(std::invoke(page_of_item, item));
@@ -124,7 +124,7 @@ class PageCache {
   void keep_only(Copy& copy, ObjectSet kept);
   // The caller takes it off the clock.
   void evict(PageId page, const Copy& copy);
-  void set_image(Copy& copy, Page image);
+  void note_resized(Copy& copy, std::size_t old_size);
 
   HashMap<PageId, Copy> copies_;
   std::deque<PageId> clock_;  // Every copy, next to be evicted first.

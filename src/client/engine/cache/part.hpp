@@ -58,7 +58,11 @@ struct Part {
   void add(const Page& content, const ObjectSet& covers) {
     if (covers.empty()) return;
     const ObjectSet kept = known.without(covers);
-    image = kept.empty() ? content : image.join(kept, content, covers);
+    if (kept.empty()) {
+      image = content;
+    } else {
+      image.join(kept, content, covers);
+    }
     known.add(covers);
   }
 

@@ -134,6 +134,9 @@ void Session::take_recalls(const Notices& notices, Time now) {
 
 void Session::take_changes(const Notices& notices, MessageNumber seen, Time now) {
   cache_.warm(notices.changes, &protocol::Change::page);
+  const auto has_redo = [](const protocol::Change& change) { return change.redo.size() > 0; };
+  cache_.warm(std::views::filter(notices.changes, has_redo), &protocol::Change::page,
+              PageCache::Warm::slots);
   PageCache::Changes changes;
   for (const protocol::Change& change : notices.changes) {
     for (Footprint* footprint : open_) {
