@@ -244,6 +244,9 @@ class Client final : private Link::Listener {
   std::optional<Current> current_ STRAKE_GUARDED_BY(client_mutex);
   // `sessions` also tells one session from the next.
   Counters counters_ STRAKE_GUARDED_BY(client_mutex);
+  // The emptied tables of the last view and update, which are too large to allocate cheaply.
+  decltype(Footprint::seen) spare_seen_ STRAKE_GUARDED_BY(client_mutex);
+  decltype(Footprint::holds) spare_holds_ STRAKE_GUARDED_BY(client_mutex);
   protocol::Key last_key_ STRAKE_GUARDED_BY(client_mutex) = 0;
   // Of small objects that it has added to.
   HashMap<ObjectId, std::size_t> sizes_for_adding_ STRAKE_GUARDED_BY(client_mutex);

@@ -40,10 +40,13 @@ class ObjectSet {
   [[nodiscard]] bool is_all() const { return ranges_.size() == 1 && ranges_[0] == everything; }
   [[nodiscard]] bool contains(Serial serial) const { return contains(Range{serial, serial}); }
   [[nodiscard]] bool contains(Range wanted) const {
-    if (ranges_.size() == 1)
-      return ranges_[0].first <= wanted.first && wanted.last <= ranges_[0].last;
-    const auto found = std::ranges::lower_bound(ranges_, wanted.last, {}, &Range::last);
-    return found != ranges_.end() && found->first <= wanted.first;
+    if (ranges_.empty()) return false;
+    // The search has no branch on the serials, since a tree's are hashes and defeat prediction.
+    const Range* found = ranges_.data();
+    for (std::size_t span = ranges_.size(); span > 1; span -= span / 2) {
+      found += found[span / 2].first <= wanted.first ? span / 2 : 0;
+    }
+    return found->first <= wanted.first && wanted.last <= found->last;
   }
   [[nodiscard]] bool contains(const ObjectSet& other) const;
   // The lowest serial that is in both sets.

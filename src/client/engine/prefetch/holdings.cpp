@@ -31,6 +31,8 @@ const Page* Holdings::image_with(ObjectId id) const {
 }
 
 void Walk::add(ObjectId id, std::uint32_t depth) {
+  constexpr std::size_t few = 8;  // A walk that reaches more is likely to reach hundreds.
+  if (reached_.size() == few) reached_.reserve(48 * few);
   if (reached_.insert(id).second) unvisited_.push_back({id, depth});
 }
 

@@ -15,6 +15,14 @@ bool fails_transaction(protocol::Cause cause) {
          cause == denied;
 }
 
+template <class Table>
+void keep_as_spare(Table& table, Table& spare) {
+  constexpr std::size_t most_places = 256;
+  if (spare.bucket_count() > 0 || table.bucket_count() > most_places) return;
+  table.clear();
+  table.swap(spare);
+}
+
 }  // namespace
 
 Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
@@ -33,15 +41,17 @@ Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
   footprint_.locking = !is_view_;
   if (begin) footprint_.begin = std::move(*begin);
   footprint_.begin.round_trip = client.pace_.round_trip();
+  is_view_ ? footprint_.seen.swap(client.spare_seen_) : footprint_.holds.swap(client.spare_holds_);
   session.attach(footprint_);
   attached_ = true;
   client.contain([&]() STRAKE_REQUIRES(client_mutex) { client.plan_ticks(); });
 }
 
 Participant::~Participant() {
-  if (!attached_) return;
   const Lock lock(client_.mutex_);
   finish(false);
+  is_view_ ? keep_as_spare(footprint_.seen, client_.spare_seen_)
+           : keep_as_spare(footprint_.holds, client_.spare_holds_);
 }
 
 void Participant::finish(bool server_knows) noexcept {
