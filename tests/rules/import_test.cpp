@@ -126,7 +126,79 @@ TEST_P(Import, Q6ScansSeeWhatComesBackToEmptiedLeaves) {
   EXPECT_THROW(std::ignore = txn.scan(index, {"", "0001"}), NotFound);
 }
 
+TEST_P(Import, BatchesBindAllOrNoneBesideOtherEdits) {
+  Model imported;
+  for (int commit = 0; commit < 4; ++commit) {
+    Transaction txn = a.db.begin();
+    for (int call = 0; call < 4; ++call) {
+      Model batch;
+      for (auto count = dice.between(1, 1500); count > 0; --count) batch[any_key('a')] = p;
+      std::erase_if(batch, [&](const auto& item) { return imported.contains(item.first); });
+      std::vector<Binding<ObjectId>> bindings;
+      for (const auto& [key, id] : batch) bindings.push_back({key, id});
+      std::ranges::reverse(bindings);
+      // The key that is taken is another client's, this one's, or in the same batch twice.
+      for (const Model* taken : {&edited, &imported, &batch}) {
+        if (taken->empty()) continue;
+        bindings.push_back({taken->rbegin()->first, q});
+        EXPECT_THROW(txn.bind_many(index, bindings), AlreadyExists);
+        bindings.pop_back();
+      }
+      txn.bind_many(index, bindings);
+      imported.merge(batch);
+    }
+    for (int i = 0; i < 30; ++i) {
+      const std::string key = any_key('b');
+      b.db.update([&](Transaction& rival) { rival.rebind(index, key, edited[key] = q); });
+    }
+    txn.commit();
+  }
+  imported.merge(edited);
+  EXPECT_TRUE(c.db.view([&](View& view) { return scanned(view); }) == imported);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, Import, testing::Range<std::uint64_t>(0, 5));
+
+using Batch = Stage;
+
+TEST_F(Batch, KeepsKeysThatShareABucketThroughSplits) {
+  const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("numbers"); });
+  HashMap<Serial, std::string> by_bucket;
+  std::vector<std::string> keys;
+  for (int number = 0; keys.size() < 6; ++number) {
+    const std::string key = fmt::format("m{}", number);
+    const auto [first, is_new] =
+        by_bucket.try_emplace(tree::bucket_serial(static_cast<PageId>(index), key), key);
+    if (!is_new) keys.insert(keys.end(), {first->second, key});
+  }
+  // The later batch's keys are all lower, so its splits move these to another leaf.
+  for (int batch = 0; batch < 2; ++batch) {
+    const std::size_t first = batch * keys.size();
+    for (int number = 0; number < batch * 2000; ++number)
+      keys.push_back(fmt::format("a{}", number));
+    std::vector<Binding<ObjectId>> bindings;
+    for (std::size_t i = first; i < keys.size(); ++i)
+      bindings.push_back({keys[i], ObjectId{i + 1}});
+    a.db.update([&](Transaction& txn) { txn.bind_many(index, bindings); });
+    const auto found = b.db.view([&](View& view) { return view.lookup_many(index, keys); });
+    for (std::size_t i = 0; i < keys.size(); ++i) ASSERT_EQ(found[i], ObjectId{i + 1}) << keys[i];
+  }
+}
+
+TEST_F(Batch, TakesOneRoundTripForAHundredRandomKeysOrMore) {
+  const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("numbers"); });
+  Dice dice(1);
+  const auto import = [&](Actor& actor, std::size_t count) {
+    std::vector<std::string> keys(count);
+    std::vector<Binding<ObjectId>> bindings;
+    for (std::string& key : keys) bindings.push_back({key = fmt::format("{:022}", dice.next()), p});
+    actor.db.update([&](Transaction& txn) { txn.bind_many(index, bindings); });
+  };
+  import(b, 40'000);
+  const std::uint64_t before = a.db.counters().round_trips;
+  import(a, 4000);
+  EXPECT_LE(a.db.counters().round_trips - before, 40U);
+}
 
 using IndexAsQueue = Stage;
 

@@ -52,6 +52,12 @@ Bucket::Bucket(client::Work& work, PageId page, Serial serial)
     : Bucket(object_id(page, serial), work.find(object_id(page, serial))) {}
 
 void Bucket::save(client::Work& work, Key key, std::optional<Value> value) const {
+  auto write = with(work, key, value);
+  work.write_all(page_of(id_), {&write, 1});
+}
+
+client::WriteSet::Write Bucket::with(client::Work& work, Key key,
+                                     std::optional<Value> value) const {
   Scratch bytes;
   for (Bytes rest = bytes_; !rest.empty();) {
     if (const auto [other, stored] = take<Value>(rest); stored != key) append(bytes, other, stored);
@@ -60,11 +66,9 @@ void Bucket::save(client::Work& work, Key key, std::optional<Value> value) const
   if (bytes.size() > limits::stored_object) {
     throw LimitExceeded("too many keys have the same hash as this one: choose another");
   }
-  if (bytes.empty()) {
-    work.erase(id_);
-  } else {
-    work.put(id_, Kind::internal, {bytes.data(), bytes.size()});
-  }
+  const Bytes items(bytes.data(), bytes.size());
+  return work.version(serial_of(id_), Kind::internal,
+                      items.empty() ? std::nullopt : std::optional(items));
 }
 
 void collect(const Page& page, const Bounds& bounds, std::vector<Item>& items) {

@@ -45,6 +45,9 @@ class Bucket {
   [[nodiscard]] std::optional<Value> find(Key key) const { return find_in_bucket(bytes_, key); }
   // Sets or removes an item in the transaction, but not in this copy.
   void save(client::Work& work, Key key, std::optional<Value> value) const;
+  // The write that does that.
+  [[nodiscard]] client::WriteSet::Write with(client::Work& work, Key key,
+                                             std::optional<Value> value) const;
 
  private:
   ObjectId id_;

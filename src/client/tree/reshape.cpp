@@ -122,18 +122,30 @@ void move_items(const Tree& tree, PageId from, PageId to, std::span<const Item> 
   std::vector<std::optional<Object>> stored(ids.size());
   work.find_prefetched(ids, stored);
 
+  // Writing many at once spares the program's threads, which need the same mutex.
+  constexpr std::size_t most_at_once = 128;
+  std::vector<client::WriteSet::Write> additions;
+  std::vector<client::WriteSet::Write> removals;
+  const auto write = [&] {
+    work.write_all(to, additions);
+    work.write_all(from, removals);
+    additions.clear();
+    removals.clear();
+  };
   for (std::size_t i = 0; i < moves.size(); ++i) {
-    const auto [serial, key] = moves[i];
+    const bool shares_bucket = i > 0 && ids[i - 1] == ids[i];
+    if (shares_bucket || additions.size() == most_at_once) write();
     const auto bucket = [&](std::size_t index) {
-      const bool has_changed = i > 0 && ids[i - 1] == ids[i];
-      return Bucket(ids[index], has_changed ? work.find(ids[index]) : stored[index]);
+      return Bucket(ids[index], shares_bucket ? work.find(ids[index]) : stored[index]);
     };
+    const Key key = moves[i].second;
     const Bucket old = bucket(i);
     const auto value = old.find(key);
     if (!value) continue;
-    bucket(moves.size() + i).save(work, key, value);
-    old.save(work, key, std::nullopt);
+    additions.push_back(bucket(moves.size() + i).with(work, key, value));
+    removals.push_back(old.with(work, key, std::nullopt));
   }
+  write();
 }
 
 void drain(const Tree& tree, Leaf leaf, std::span<const Item> items) {

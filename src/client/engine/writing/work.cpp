@@ -182,8 +182,13 @@ void Work::release() {
 }
 
 void Work::put(ObjectId id, Kind kind, Bytes bytes) {
-  check(bytes.size() <= limits::stored_object, "larger objects are stored in chunks");
-  write(page_of(id), writes_.whole(serial_of(id), kind, bytes));
+  write(page_of(id), version(serial_of(id), kind, bytes));
+}
+
+WriteSet::Write Work::version(Serial serial, Kind kind, std::optional<Bytes> bytes) {
+  if (!bytes) return {serial};
+  check(bytes->size() <= limits::stored_object, "larger objects are stored in chunks");
+  return writes_.whole(serial, kind, *bytes);
 }
 
 void Work::erase(ObjectId id) { write(page_of(id), {serial_of(id)}); }
@@ -197,20 +202,22 @@ void Work::erase_lost(PageId page, const Page& known) {
   writes_.clear_beneath(page);
 }
 
-void Work::write(PageId page, WriteSet::Write write) {
-  const ObjectId id = object_id(page, write.serial);
+void Work::write_all(PageId page, std::span<WriteSet::Write> writes) {
   const Lock lock = participant_.lock();
-  std::ignore = writable();
-  if (!write.adds && !client_.sizes_for_adding_.empty()) client_.sizes_for_adding_.erase(id);
-  const std::optional<Object> committed = reader_.locked(id);
-  const bool first = writes_.set(page, std::move(write), committed);
-  participant_.footprint().wrote = has_written_ = true;
-  if (!first || !committed) return;
-  for (auto* ids : {&rewritten_, &participant_.footprint().undisclosed_writes}) {
-    if (ids->empty()) ids->reserve(usual_writes);
-    ids->push_back(id);
+  for (WriteSet::Write& write : writes) {
+    const ObjectId id = object_id(page, write.serial);
+    std::ignore = writable();
+    if (!write.adds && !client_.sizes_for_adding_.empty()) client_.sizes_for_adding_.erase(id);
+    const std::optional<Object> committed = reader_.locked(id);
+    const bool first = writes_.set(page, std::move(write), committed);
+    participant_.footprint().wrote = has_written_ = true;
+    if (!first || !committed) continue;
+    for (auto* ids : {&rewritten_, &participant_.footprint().undisclosed_writes}) {
+      if (ids->empty()) ids->reserve(usual_writes);
+      ids->push_back(id);
+    }
+    participant_.note_news();
   }
-  participant_.note_news();
 }
 
 IdPool& Work::writable() {

@@ -112,6 +112,10 @@ class Work {
 
   // Copies the bytes. It does not read the object, so find() first unless the id is new.
   void put(ObjectId id, Kind kind, Bytes bytes);
+  // As put() or erase() for several of one page's objects, which version() has given.
+  void write_all(PageId page, std::span<WriteSet::Write> writes);
+  // Copies the bytes. With none, it stands for an erase.
+  [[nodiscard]] WriteSet::Write version(Serial serial, Kind kind, std::optional<Bytes> bytes);
   // Changes part of a chunk, as WriteSet::patched() says. Until it is put() again, find() may give
   // only the bytes that have changed, and read_pages() gives all of them.
   void patch(ObjectId id, std::size_t old_size, Bytes now, std::size_t from, std::size_t to) {
@@ -203,7 +207,7 @@ class Work {
   void take_reservation();
   [[nodiscard]] std::optional<Object> find_in_update(ObjectId id);
   [[nodiscard]] std::optional<Object> lend(const WriteSet::Write& write);
-  void write(PageId page, WriteSet::Write write);
+  void write(PageId page, WriteSet::Write write) { write_all(page, {&write, 1}); }
   // The session's ids. Throws unless the transaction may still write.
   [[nodiscard]] IdPool& writable() STRAKE_REQUIRES(client_mutex);
   // Adds them to the session's, and gives their file.
