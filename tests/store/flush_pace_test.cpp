@@ -74,6 +74,18 @@ TEST_F(PacedLog, HardlyWaitsForADiskThatStallsByItselfAndSoonForgets) {
   EXPECT_FALSE(waits());
 }
 
+TEST_F(PacedLog, EndsTheGapWithinASecondOfASpellOfStalls) {
+  for (const Duration spell : {1s, 4s, 30s}) {
+    int forces = 0;
+    run_for(spell, [&](Time began) { return began + (++forces % 4 == 0 ? 20ms : 0ms) + 300us; });
+    run_for(1ms, [](Time began) { return began + 300us; });
+    EXPECT_TRUE(waits());
+    run_for(900ms, [](Time began) { return began + 300us; });
+    EXPECT_FALSE(waits());
+    run_for(2s, [](Time began) { return began + 300us; });
+  }
+}
+
 TEST_F(PacedLog, IgnoresOneLongStall) {
   const auto quick = [](Time began) { return began + 300us; };
   run_for(1s, quick);

@@ -64,10 +64,27 @@ void evict_writer(const Directory& claimed, bool for_backup) {
 
 }  // namespace
 
-ArchiveFence::ArchiveFence(Term term) : own_(reign_name(term)) {}
+ArchiveFence::ArchiveFence(Term term) : term_(term), own_(reign_name(term)) {}
 
 // If this is cut short, its own folder makes the next primary evict in its place.
-Directory ArchiveFence::claim(const Directory& folder, bool for_backup) {
+void ArchiveFence::claim(std::optional<ArchiveWriter>& writer, const Directory& folder,
+                         const ArchiveSource& source, std::uint64_t file_bytes, bool for_backup) {
+  const bool is_first_try = !folder_;
+  const Directory claimed = enter(folder);
+  must_evict_ |= has_writer(claimed) || (left_open_ && noted_file(claimed) <= *left_open_);
+  if (is_first_try && follows_in_founding_ && !for_backup && ArchiveWriter::can_succeed(claimed)) {
+    if (must_evict_) replace_by_copy(claimed, archive_end_name);
+    writer.emplace(claimed, source, file_bytes, ArchiveWriter::Succeeding{must_evict_});
+    if (std::exchange(must_evict_, false)) left_open_ = writer->newest_file();
+    return;
+  }
+  if (must_evict_) evict_writer(claimed, for_backup);
+  must_evict_ = false;
+  left_open_.reset();
+  writer.emplace(claimed, source, file_bytes, for_backup);
+}
+
+Directory ArchiveFence::enter(const Directory& folder) {
   must_evict_ |= !folder_ && folder.contains(own_);
   folder_ = folder;
   const Directory own = folder.make_child(own_);
@@ -80,10 +97,9 @@ Directory ArchiveFence::claim(const Directory& folder, bool for_backup) {
       throw Error(fmt::format("a later primary has {}", folder.path().string()));
     }
     must_evict_ |= !name.ends_with(left_suffix);
+    follows_in_founding_ |= name >= reign_name({term_.founding, 0});
     folder.remove_child(name);
   }
-  if (must_evict_ || has_writer(claimed)) evict_writer(claimed, for_backup);
-  must_evict_ = false;
   return claimed;
 }
 

@@ -54,12 +54,20 @@ struct AccountsMark {
 struct ArchiveHeader {
   struct Previous {
     static constexpr std::uint64_t unchecked = 1;  // No file with a record is so small.
+    // Added to the size of a file that an earlier primary wrote, which may yet append to it.
+    static constexpr std::uint64_t left_open = std::uint64_t{1} << 63;
 
     CommitNumber after = 0;
     // Zero if the writer could not read it, and `unchecked` if the end did not describe it either.
     std::uint64_t size = 0;
 
     [[nodiscard]] bool was_read() const { return size > unchecked; }
+    [[nodiscard]] bool was_left_open() const { return size >= left_open; }
+    // Of one that was read. Whatever lies past this counts for nothing.
+    [[nodiscard]] std::uint64_t sound_bytes() const { return size & ~left_open; }
+    [[nodiscard]] bool has_size(std::uint64_t found) const {
+      return was_left_open() ? found >= sound_bytes() : found == size;
+    }
   };
 
   // Whether this file may follow commit `reached`, for all that its writer knew. A commit of format
@@ -117,6 +125,8 @@ struct ArchiveEnd {
   // has. The last of that may never become durable. The next writer then leaves it out.
   bool lags = false;
   bool began_empty = false;  // The folder had no files when this was made.
+  // `through` and `accounts` are the newest file's own. They are not while it is being rewritten.
+  bool is_exact = false;
 
   [[nodiscard]] bool needs_tail() const { return forced && (lags || forced->offset != file_size); }
   // Whether damage to a file lies in a write that was never known to be forced.
@@ -171,6 +181,7 @@ class ArchiveFileReader {
 
   [[nodiscard]] const std::optional<ArchiveHeader>& header() const { return header_; }
   void drop_leading_parts() { unpacker_.drop_leading_parts(); }
+  void end_at(std::uint64_t size) { records_.end_at(size); }
   // Gives no header, mark or padding, and of a group whatever is news.
   [[nodiscard]] std::optional<ArchiveRecord> next();
   // The last commit that it has given, or else the one before the file.

@@ -22,7 +22,8 @@ class ArchiveScrub {
   };
 
   // Call it now and then. Throws Error if one of the files failed its last reading.
-  void look(const Directory& folder, std::span<const CommitNumber> sealed, Growing newest);
+  void look(const Directory& folder, std::span<const ArchiveHeader::Previous> earlier,
+            Growing newest);
 
  private:
   struct Reading {
@@ -32,7 +33,8 @@ class ArchiveScrub {
     Time again;
   };
 
-  [[nodiscard]] Reading read(const Directory& folder, CommitNumber file, Growing newest) const;
+  [[nodiscard]] Reading read(const Directory& folder, CommitNumber file, std::uint64_t size,
+                             bool grows) const;
 
   std::map<CommitNumber, Reading> readings_;
   Time next_;

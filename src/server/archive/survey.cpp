@@ -8,19 +8,20 @@
 namespace strake {
 namespace {
 
-// Commits wait while it reads, and an archive of format 1 has no links at all.
+// A start waits while it reads, and an archive of format 1 has no links at all.
 constexpr std::uint64_t most_unlinked_bytes = std::uint64_t{512} << 20;
 // A read that fails may hold up the whole disk, so it rests for this many times as long as it took.
 constexpr int rest_after_failure = 5;
 
 }  // namespace
 
-std::optional<CommitNumber> ArchiveSurvey::last_gap(CommitNumber from, CommitNumber newest) {
+std::optional<CommitNumber> ArchiveSurvey::last_gap(
+    CommitNumber from, CommitNumber newest, const std::function<CommitNumber()>& newest_by_now) {
   headers_.erase(headers_.begin(), headers_.upper_bound(from));
   const std::vector<CommitNumber> files = archived_files(folder_);
   std::erase_if(forced_,
                 [&](CommitNumber file) { return !std::ranges::binary_search(files, file); });
-  if (!files.empty() && files.back() > newest) {
+  if (!files.empty() && files.back() > newest && files.back() > newest_by_now()) {
     throw Error(fmt::format("{} is not this database's, and must be moved away",
                             (folder_.path() / archive_file_name(files.back())).string()));
   }
@@ -104,8 +105,8 @@ bool ArchiveSurvey::joins(CommitNumber earlier, CommitNumber later, std::uint64_
   const ArchiveHeader next = header(later);
   const auto& previous = next.previous;
   const std::uint64_t size = PrivateFile(folder_, archive_file_name(earlier), O_RDONLY).size();
-  if (previous && previous->was_read() && previous->after == earlier && previous->size == size) {
-    unread_.push_back(earlier);
+  if (previous && previous->was_read() && previous->after == earlier && previous->has_size(size)) {
+    unread_.push_back(*previous);
     return true;
   }
 

@@ -1,4 +1,5 @@
 #pragma once
+#include <functional>
 #include <future>
 #include <map>
 #include <set>
@@ -16,12 +17,14 @@ class ArchiveSurvey {
       : folder_(std::move(folder)), history_(history) {}
 
   // The commit that ends the last gap between commit `from` and the file `newest`.
-  // Throws Error if it cannot tell.
-  [[nodiscard]] std::optional<CommitNumber> last_gap(CommitNumber from, CommitNumber newest);
+  // Throws Error if it cannot tell. A writer may meanwhile have begun files up to `newest_by_now`.
+  [[nodiscard]] std::optional<CommitNumber> last_gap(
+      CommitNumber from, CommitNumber newest,
+      const std::function<CommitNumber()>& newest_by_now = [] { return CommitNumber{0}; });
   // That forces the files which it relies on. After a move, earlier backups need the rest too.
   void force_all();
   // Those that it last relied on without reading them.
-  [[nodiscard]] std::span<const CommitNumber> unread() const { return unread_; }
+  [[nodiscard]] std::span<const ArchiveHeader::Previous> unread() const { return unread_; }
 
  private:
   struct Failure {
@@ -37,7 +40,7 @@ class ArchiveSurvey {
   };
 
   // Calls `read`, unless the disk has refused that file. Then it throws the same error until a
-  // retry succeeds. No commit waits for those: they run a copy of `read` on another thread.
+  // retry succeeds. No survey waits for those: they run a copy of `read` on another thread.
   template <class Read>
   auto read_sparingly(CommitNumber file, Read read);
   [[nodiscard]] const ArchiveHeader& header(CommitNumber file);
@@ -50,7 +53,7 @@ class ArchiveSurvey {
   std::map<CommitNumber, ArchiveHeader> headers_;
   std::map<std::array<std::uint64_t, 3>, bool> joints_;  // Also by its size, and the next file's.
   std::set<CommitNumber> forced_;
-  std::vector<CommitNumber> unread_;
+  std::vector<ArchiveHeader::Previous> unread_;
   std::map<CommitNumber, Unreadable> failures_;  // Last, as it waits for retries that use the rest.
 };
 

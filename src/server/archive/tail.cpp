@@ -7,6 +7,8 @@
 namespace strake {
 namespace {
 
+constexpr std::size_t piece_bytes = 256 << 10;
+
 // How many of `size` bytes at `offset` lie before the ring's end.
 std::size_t before_wrap(std::uint64_t offset, std::size_t size, std::uint64_t capacity) {
   return std::min(size, capacity - offset % capacity);
@@ -37,22 +39,30 @@ SpareFrames read_tail(const Directory& folder, const ArchiveEnd& end) {
   if (!end.needs_tail()) return {};
   const std::uint64_t until = end.lags ? std::numeric_limits<std::uint64_t>::max() : end.file_size;
   const std::uint64_t from = end.forced->offset;
-  std::vector<std::byte> bytes;
-  std::optional<SpareFrames::Unread> unread;
+  SpareFrames frames{from};
+  RecordPoint sound = *end.forced;
   try {
     const PrivateFile tail(folder, archive_tail_name, O_RDONLY);
     const std::uint64_t capacity = tail.size();
-    bytes.resize(std::min(until - from, capacity));
-    if (bytes.empty()) return {};
-    const std::size_t first = before_wrap(from, bytes.size(), capacity);
-    tail.read_exactly(std::span(bytes).first(first), from % capacity);
-    tail.read_exactly(std::span(bytes).subspan(first), 0);
+    const std::uint64_t most = std::min(until - from, capacity);
+    if (most == 0) return {};
+    // Most of the ring is stale, and a takeover waits for this.
+    for (std::size_t had = 0; had < most && frames.ends_within(sound); had = frames.bytes.size()) {
+      frames.bytes.resize(std::min<std::uint64_t>(most, had + piece_bytes));
+      const auto piece = std::span(frames.bytes).subspan(had);
+      const std::size_t first = before_wrap(from + had, piece.size(), capacity);
+      tail.read_exactly(piece.first(first), (from + had) % capacity);
+      tail.read_exactly(piece.subspan(first), 0);
+      while (frames.take(sound)) {
+      }
+    }
   } catch (const DiskError& error) {
     // A server that stops removes it, once the file has all.
-    if (folder.contains(archive_tail_name)) unread = {error.what(), until};
+    if (folder.contains(archive_tail_name)) frames.unread = {error.what(), until};
+    while (frames.take(sound)) {
+    }
   }
-  SpareFrames frames = SpareFrames::in(std::move(bytes), *end.forced);
-  frames.unread = std::move(unread);
+  frames.bytes.resize(sound.offset - from);
   return frames;
 }
 

@@ -19,11 +19,28 @@ const LogExcerpt::Entry& entry_of(CommitNumber commit, const LogExcerpt& excerpt
   return *std::ranges::lower_bound(excerpt.groups, commit, {}, &LogExcerpt::Entry::through);
 }
 
+std::optional<ArchiveEnd> succeedable_end(const Directory& folder) {
+  try {
+    const auto end = SlotFile::read<ArchiveEnd>(folder, archive_end_name);
+    return end && end->is_exact ? end : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+bool names_newest_file(const ArchiveEnd& end, const Directory& folder) {
+  const std::vector<CommitNumber> files = archived_files(folder);
+  return !files.empty() && files.back() == end.file_after;
+}
+
 SlotFile open_end(const Directory& folder, bool for_backup) {
   if (const std::string name = end_name_in(folder); name != archive_end_name) {
     folder.rename(name, archive_end_name);
   }
-  const Buffer initial = encode(ArchiveEnd{.began_empty = archived_files(folder).empty()});
+  const bool keeps_end =
+      !for_backup && succeedable_end(folder).has_value();  // That saves a listing.
+  const Buffer initial =
+      encode(ArchiveEnd{.began_empty = !keeps_end && archived_files(folder).empty()});
   if (for_backup) SlotFile::replace_if_unreadable(folder, archive_end_name, initial);
   return {folder, archive_end_name, initial};
 }
@@ -69,6 +86,67 @@ ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
   } else {
     next_file_ = blank_file_.value_or(files.back() + 1);
   }
+}
+
+bool ArchiveWriter::can_succeed(const Directory& folder) {
+  const auto end = succeedable_end(folder);
+  return end && names_newest_file(*end, folder);
+}
+
+ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
+                             std::uint64_t file_bytes, Succeeding how)
+    : folder_(std::move(folder)),
+      source_(source),
+      file_bytes_(file_bytes),
+      end_file_(open_end(folder_, /*for_backup=*/false)),
+      end_(SlotFile::read<ArchiveEnd>(folder_, archive_end_name).value_or(ArchiveEnd{})) {
+  if (!end_.is_exact) throw Error("the archive's end has changed during a takeover");
+  require_own_commit(folder_, end_.through, source_.epochs);
+  file_after_ = end_.file_after;
+  next_file_ = std::max(file_after_, source.newest_file.value_or(0)) + 1;
+  through_ = end_.through.number;
+  accounts_ = end_.accounts;
+  read_unforced(mend_from_tail(file_after_));
+  if (how.abandons_tail) folder_.remove(archive_tail_name);
+}
+
+// Finds how far the newest file goes past the end, and makes that durable.
+void ArchiveWriter::read_unforced(const SpareFrames& unread_tail) {
+  const std::string name = archive_file_name(file_after_);
+  const RecordPoint forced = end_.forced.value();
+  RecordReader records(folder_, name, archive_kind, /*unsealed=*/true);
+  records.fall_back_on(unread_tail);
+  records.skip_to(forced);
+  CommitId last = end_.through;
+  try {
+    while (const auto stored = records.next<StoredRecord>()) {
+      const auto* bytes = std::get_if<GroupBytes>(&stored->record);
+      if (bytes == nullptr) continue;
+      const storage::Group group = bytes->decoded();
+      if (const CommitNumber commit = last_commit_in(group, 0); commit > last.number) {
+        last = {commit, bytes->header().epoch};
+      }
+      for (const storage::LogRecord& record : group.records) {
+        const auto* change = std::get_if<storage::SharedAccountRecord>(&record);
+        if (change != nullptr && (**change).revision > accounts_.revision) {
+          accounts_ = mark_of(**change);
+        }
+      }
+    }
+  } catch (const Damage& damage) {
+    if (!end_.is_torn_write(file_after_, damage.frame().offset)) throw;
+  }
+  const std::uint64_t size = records.end().offset;
+  if (size < end_.file_size || size > records.size()) records.report_damage("it ends too soon");
+  require_own_commit(folder_, last, source_.epochs);
+  if (size > forced.offset) {
+    const PrivateFile file(folder_, name, O_RDWR);
+    const std::uint64_t from = std::max(forced.offset, mended_to_);
+    if (from < size) copy_range(file, from, size, file, from);  // See rewrite_unforced().
+    file.force();
+  }
+  through_ = last.number;
+  passed_size_ = size + ArchiveHeader::Previous::left_open;
 }
 
 // Says whether the file holds anything to carry on from.
@@ -157,7 +235,7 @@ bool ArchiveWriter::resume_or_its_copy(CommitNumber after) {
 
 // Gives the file what a power cut or a failed write may have kept from it. It reads none of it.
 // Returns what a reader must know of frames that the tail would not give.
-SpareFrames ArchiveWriter::mend_from_tail(CommitNumber after) const {
+SpareFrames ArchiveWriter::mend_from_tail(CommitNumber after) {
   if (after != end_.file_after) return {};
   SpareFrames tail = read_tail(folder_, end_);
   if (!tail.bytes.empty()) {
@@ -166,6 +244,7 @@ SpareFrames ArchiveWriter::mend_from_tail(CommitNumber after) const {
     if (file.size() >= tail.offset) {  // Or it has lost more than that.
       file.write(text_of(std::span(tail.bytes)), tail.offset);
       file.force();
+      mended_to_ = tail.offset + tail.bytes.size();
     }
   }
   return {.offset = tail.offset, .unread = tail.unread};
@@ -229,7 +308,7 @@ void ArchiveWriter::resume_unread(CommitNumber after) {
   file_after_ = after;
   if (after == end_.file_after && end_.file_size > 0) return;
   through_ = std::max(end_.through.number, source_.epochs.back().after);
-  unread_size_ = ArchiveHeader::Previous::unchecked;
+  passed_size_ = ArchiveHeader::Previous::unchecked;
 }
 
 // Keeps the bytes that are about to be cut off. What the log no longer has will show as a gap.
@@ -383,7 +462,7 @@ void ArchiveWriter::settle() {
 void ArchiveWriter::close() {
   settle();
   tail_.reset();
-  folder_.remove(archive_tail_name);
+  if (!source_.replicated) folder_.remove(archive_tail_name);
 }
 
 // Adds the groups that follow commit `start`.
@@ -432,8 +511,8 @@ void ArchiveWriter::begin_file(CommitNumber start, const LogExcerpt& excerpt) {
     if (file_->end().offset % block_size == 0) file_->seal();
     require_in_place();
     if (start == through_) header.previous = {file_after_, file_->end().offset};
-  } else if (through_) {
-    header.previous = {file_after_, unread_size_};  // So a survey that needs that file reads it.
+  } else if (through_ && (start == through_ || passed_size_ < ArchiveHeader::Previous::left_open)) {
+    header.previous = {file_after_, passed_size_};  // If it was not read, a survey then reads it.
   }
   const std::string name = archive_file_name(after);
   const auto blank = std::exchange(blank_file_, std::nullopt);
@@ -509,6 +588,7 @@ void ArchiveWriter::note_end() {
   end_.file_size = file_->end().offset;
   end_.forced = file_->forced();
   end_.lags = source_.replicated;
+  end_.is_exact = *through_ >= end_.through.number && accounts_.revision >= end_.accounts.revision;
   // While it writes again what was lost, a restore must still be told of the rest.
   if (*through_ >= end_.through.number) end_.through = id_of(*through_);
   if (accounts_.revision > end_.accounts.revision) end_.accounts = accounts_;

@@ -38,6 +38,16 @@ class ArchiveWriter {
   // needs neither.
   ArchiveWriter(Directory folder, const ArchiveSource& source, std::uint64_t file_bytes,
                 bool for_backup = false);
+  // Goes on in a new file instead, and reads only what the newest had yet to force. So its time
+  // does not depend on that file's size. It needs can_succeed(). The earlier writer may still have
+  // that file open, and the tail too if `abandons_tail`, but must be shut out of the end.
+  struct Succeeding {
+    bool abandons_tail = false;
+  };
+  ArchiveWriter(Directory folder, const ArchiveSource& source, std::uint64_t file_bytes,
+                Succeeding how);
+  // Whether the end says enough for that.
+  [[nodiscard]] static bool can_succeed(const Directory& folder);
 
   // Durably adds what it lacks. If commits are missing before the excerpt, it leaves a gap.
   // `await_log` returns once the log has forced the excerpt. Only the tail is written before that.
@@ -51,7 +61,7 @@ class ArchiveWriter {
   // Keeps room in the tail, by forcing the file on another thread. It waits only if that lags.
   // `all` has it begin that however little is unforced, and force the time of the last append().
   void tidy(bool all = false, std::launch policy = std::launch::async);
-  // Forces the file, and removes the tail.
+  // Forces the file. It removes the tail, unless another primary may want that.
   void close();
 
   [[nodiscard]] const Directory& folder() const { return folder_; }
@@ -63,15 +73,18 @@ class ArchiveWriter {
   [[nodiscard]] std::optional<CommitNumber> current_file() const {
     return current_ ? std::optional(file_after_) : std::nullopt;
   }
-  // How much of that a restore cannot take from the tail.
+  // That, or the one that it will go on from.
+  [[nodiscard]] CommitNumber newest_file() const { return file_after_; }
+  // How much of the current file a restore cannot take from the tail.
   [[nodiscard]] std::uint64_t forced_bytes() const { return known_forced_; }
 
  private:
+  void read_unforced(const SpareFrames& unread_tail);
   [[nodiscard]] bool resume(CommitNumber after);
   void rewrite_unforced(const PrivateFile& file, CommitNumber after, std::uint64_t size,
                         bool has_commit) const;
   [[nodiscard]] bool resume_or_its_copy(CommitNumber after);
-  [[nodiscard]] SpareFrames mend_from_tail(CommitNumber after) const;
+  [[nodiscard]] SpareFrames mend_from_tail(CommitNumber after);
   [[nodiscard]] std::uint64_t end_of_own_commits(const SpareFrames& tail) const;
   void resume_unread(CommitNumber after);
   [[nodiscard]] bool can_be_mended(CommitNumber after) const;
@@ -117,7 +130,8 @@ class ArchiveWriter {
   std::optional<RecordWriter> file_;
   CommitNumber file_after_ = 0;
   CommitNumber file_start_ = 0;    // The commit before its first.
-  std::uint64_t unread_size_ = 0;  // What the next header says of a file that was passed unread.
+  std::uint64_t passed_size_ = 0;  // What the next header says of a file that was not resumed.
+  std::uint64_t mended_to_ = 0;    // From the tail.
   bool resumed_unnoted_ = false;
   bool appendable_ = false;
   bool current_ = false;

@@ -38,11 +38,12 @@ class Feed {
   [[nodiscard]] const StandbyRoom& room() const { return stream_.room; }
   // Where it will be sent log from next, if it is being sent any.
   [[nodiscard]] std::optional<std::uint64_t> wants_from(Time now) const;
-  // What keeps it from being in sync, but for slow(). One that is not yet has to be closer behind.
+  // What keeps it from being in sync, but for slowness(). One that is not yet has to be closer
+  // behind.
   [[nodiscard]] Trouble trouble(bool in_sync, Time now) const;
   // Whether it is less than `allowed` behind, even if its disk is slow or full.
   [[nodiscard]] bool keeps_up(bool in_sync, Duration allowed, Time now) const;
-  [[nodiscard]] bool slow() const { return slowness_.slow(); }
+  [[nodiscard]] const Slowness& slowness() const { return slowness_; }
   // Whether two copies have not got it past log that this member cannot read.
   [[nodiscard]] bool cannot_read_log() const { return unreadable_at_.size() > 2; }
 

@@ -1,5 +1,6 @@
 #include "cluster/lateness.hpp"
 
+#include <cmath>
 #include <utility>
 
 namespace strake::cluster {
@@ -7,7 +8,8 @@ namespace {
 
 constexpr int fewest_long_waits = 4;
 constexpr Duration shortest_tally = 1s;
-constexpr Duration longest_tally = 5s;  // While commits are too few to judge by.
+constexpr Duration longest_tally = 5s;                   // While commits are too few to judge by.
+constexpr std::chrono::duration<double> half_life = 2s;  // Of a long wait.
 
 }  // namespace
 
@@ -28,6 +30,16 @@ std::optional<Duration> Lateness::latest(Time now) const {
   return last_ ? std::optional(std::max(*last_, waited(now))) : std::nullopt;
 }
 
+Duration Slowness::faded(Time now) const {
+  return std::chrono::duration_cast<Duration>(fading_ *
+                                              std::exp2(-((now - faded_at_) / half_life)));
+}
+
+Duration Slowness::long_waits(Time now) const {
+  const Duration present = lateness_.waited(now);
+  return faded(now) + (present >= settings_.slow_force ? present : Duration{});
+}
+
 void Slowness::note(std::uint64_t standby_forced, std::uint64_t both_others_forced, Time now) {
   if (!tally_) tally_ = Tally{now};
   if (const auto wait = lateness_.note(standby_forced, both_others_forced, now)) {
@@ -35,6 +47,8 @@ void Slowness::note(std::uint64_t standby_forced, std::uint64_t both_others_forc
     if (*wait >= settings_.slow_force) {
       tally_->long_waits += *wait;
       ++tally_->long_count;
+      fading_ = faded(now) + *wait;
+      faded_at_ = now;
     }
   }
   const bool mostly_long = tally_->long_count > 0 && 4 * tally_->long_waits >= tally_->waits;

@@ -29,7 +29,7 @@ class Lateness {
   std::optional<Duration> last_;
 };
 
-// Whether one standby by itself holds commits up: it is often late after both others have forced,
+// Whether one member by itself holds commits up: it is often late after both others have forced,
 // and those waits are much of all the waiting for it. A stall of the whole cluster does not count.
 class Slowness {
  public:
@@ -37,6 +37,8 @@ class Slowness {
 
   void note(std::uint64_t standby_forced, std::uint64_t both_others_forced, Time now);
   [[nodiscard]] bool slow() const { return slow_; }
+  // The sum of its long waits, in which each counts for less as it gets older.
+  [[nodiscard]] Duration long_waits(Time now) const;
 
  private:
   struct Tally {
@@ -46,9 +48,13 @@ class Slowness {
     int long_count = 0;
   };
 
+  [[nodiscard]] Duration faded(Time now) const;
+
   const Settings& settings_;
   Lateness lateness_;
   std::optional<Tally> tally_;
+  Duration fading_{};  // As of the next.
+  Time faded_at_;
   bool slow_ = false;  // By the last tally.
 };
 

@@ -1,5 +1,7 @@
 #include "cluster/leadership.hpp"
 
+#include <ranges>
+
 #include <fmt/format.h>
 
 #include "base/check.hpp"
@@ -52,7 +54,7 @@ void Leadership::on_sealed(const Buffer& group, Time now) {
 
 void Leadership::on_forced(Time now) {
   for (auto& [name, feed] : feeds_) feed.on_own_force(now);
-  compare_standbys(now);
+  compare_members(now);
   tell_of_durable_end(now);
 }
 
@@ -67,13 +69,27 @@ void Leadership::tell_of_durable_end(Time now) {
   }
 }
 
-void Leadership::compare_standbys(Time now) {
+void Leadership::compare_members(Time now) {
   const std::uint64_t own = log_.progress().forced.address;
   for (auto& [name, feed] : feeds_) {
     for (const auto& [other_name, other] : feeds_) {
       if (other_name != name) feed.compare_with(std::min(own, other.forced()), now);
     }
   }
+  if (feeds_.size() + 1 < full_cluster) return;
+  const auto forced = [](const auto& entry) { return entry.second.forced(); };
+  own_slowness_.note(own, std::ranges::min(feeds_ | std::views::transform(forced)), now);
+}
+
+// Where all disks stall alike, each member is often the last. To drop one would gain nothing, and
+// its return would add to the load.
+bool Leadership::is_slow(const Feed& feed, Time now) const {
+  if (!feed.slowness().slow()) return false;
+  Duration others = own_slowness_.long_waits(now);
+  for (const auto& [name, other] : feeds_) {
+    if (&other != &feed) others += other.slowness().long_waits(now);
+  }
+  return feed.slowness().long_waits(now) > 2 * others;
 }
 
 void Leadership::on_link_lost(const Name& name) {
@@ -86,7 +102,7 @@ void Leadership::on_ack(const Name& from, Ack ack, Time now) {
   feed->on_ack(std::move(ack), now);
   tell_of_rooms();
   replicate(now);
-  compare_standbys(now);
+  compare_members(now);
   tell_of_durable_end(now);
 }
 
@@ -162,7 +178,7 @@ void Leadership::heartbeat(Time now) {
   }
   for (auto& [name, feed] : feeds_) feed.heartbeat(beat, now);
   parts_.pace.revise(beat.queueing, now);
-  compare_standbys(now);
+  compare_members(now);
 }
 
 void Leadership::advance(Time now) {
@@ -254,9 +270,9 @@ Trouble Leadership::trouble(const Name& name, Time now) const {
   const Trouble own = feed->trouble(parts_.in_sync(name), now);
   if (own != Trouble::none && own != Trouble::unreachable && own != Trouble::behind) return own;
   const auto quicker = [&](const auto& other) {
-    return !other.second.slow() && other.second.trouble(true, now) == Trouble::none;
+    return !is_slow(other.second, now) && other.second.trouble(true, now) == Trouble::none;
   };
-  if (feed->slow() && std::ranges::any_of(feeds_, quicker)) return Trouble::slow;
+  if (is_slow(*feed, now) && std::ranges::any_of(feeds_, quicker)) return Trouble::slow;
   const Probation* probation = find_in(probations_, name);
   const bool kept_out = probation != nullptr && !parts_.in_sync(name) &&
                         probation->keeps_out(parts_.peers[name].report.incarnation, now);

@@ -62,7 +62,8 @@ class Leadership {
   template <class Value>
   [[nodiscard]] Value least_of(const Names& set, Value (Feed::*get)() const, Value alone) const;
   void replicate(Time now);
-  void compare_standbys(Time now);
+  void compare_members(Time now);
+  [[nodiscard]] bool is_slow(const Feed& feed, Time now) const;
   void tell_of_rooms();
   void tell_of_durable_end(Time now);
   [[nodiscard]] Names wanted_set(Time now) const;
@@ -77,6 +78,7 @@ class Leadership {
   Outflow outflow_;
   std::uint64_t told_durable_end_ = 0;
   std::map<Name, Feed> feeds_;  // For every other member, and every one of sets().
+  Slowness own_slowness_{parts_.settings};
   std::map<Name, Probation> probations_;
   std::vector<Address> wanted_members_;
   std::optional<Change> change_;

@@ -47,13 +47,11 @@ std::optional<Bytes> SpareFrames::take(RecordPoint& point) const {
   return payload;
 }
 
-SpareFrames SpareFrames::in(std::vector<std::byte> bytes, RecordPoint begin) {
-  SpareFrames spare{begin.offset, std::move(bytes)};
-  RecordPoint end = begin;
-  while (spare.take(end)) {
-  }
-  spare.bytes.resize(end.offset - begin.offset);
-  return spare;
+bool SpareFrames::ends_within(RecordPoint point) const {
+  const Bytes frame = Bytes(bytes).subspan(point.offset - offset);
+  if (frame.size() < record_header) return true;
+  const auto header = load<FrameHeader>(frame.data());
+  return header.size == ~header.complement && header.size > frame.size() - record_header;
 }
 
 bool ends_unwritten(const PrivateFile& file, std::uint64_t offset) {

@@ -42,10 +42,11 @@ struct SpareFrames {
     std::uint64_t end;  // Where they should have ended.
   };
 
-  // As many as are sound at the front of `bytes`, which belong at `begin`.
-  [[nodiscard]] static SpareFrames in(std::vector<std::byte> bytes, RecordPoint begin);
   // Gives the payload of the frame at `point` and moves past it, if that is here and sound.
   [[nodiscard]] std::optional<Bytes> take(RecordPoint& point) const;
+
+  // Whether more bytes could make the frame at `point` whole.
+  [[nodiscard]] bool ends_within(RecordPoint point) const;
 
   std::uint64_t offset = 0;
   std::vector<std::byte> bytes;
@@ -135,6 +136,10 @@ class RecordReader {
   // It turns to these for any frame that the file lacks or has wrong.
   void fall_back_on(SpareFrames spare) { spare_ = std::move(spare); }
 
+  // It takes the file to be no longer than this.
+  void end_at(std::uint64_t size) { size_ = std::min(size_, size); }
+  // Goes on from a boundary that is known.
+  void skip_to(RecordPoint point) { end_ = point; }
   // For a file that no longer changes: it then reads many small records at a time.
   void read_ahead() { reads_ahead_ = true; }
 

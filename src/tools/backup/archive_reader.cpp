@@ -50,7 +50,7 @@ void require_whole(CommitNumber file, const ArchiveFileReader& reader, const Arc
   const RecordReader& records = reader.records();
   const auto& previous = next.previous;
   if (!previous || !previous->was_read() || previous->after != file ||
-      records.size() >= previous->size) {
+      records.size() >= previous->sound_bytes()) {
     return;
   }
   throw Corrupt(fmt::format("{} is damaged at byte {}: it ends too soon. Use another copy",
@@ -205,7 +205,7 @@ std::optional<ArchiveReader::DatedCommit> ArchiveReader::last_commit() const {
 
 std::optional<std::uint64_t> ArchiveReader::first_epoch() const {
   for (const CommitNumber file : files_) {
-    ArchiveFileReader reader(folder_, history_, file, tail_of(file));
+    ArchiveFileReader reader = open_file(file);
     while (reader.through().number == 0 && reader.next()) {
     }
     if (reader.through().number == 1) return reader.through().epoch;
@@ -265,6 +265,7 @@ void ArchiveReader::salvage_accounts(CommitNumber file, const Visit& visit,
       if (!records) {
         records.emplace(folder_, archive_file_name(file), archive_kind, true);
         records->fall_back_on(tail_of(file));
+        records->end_at(counted_bytes(file));
       }
       if (records->format() == first_record_format) return;
       const auto stored = records->next<StoredRecord>();
@@ -320,7 +321,7 @@ void ArchiveReader::skim(CommitNumber from,
   CommitNumber reached = from;
   for (const CommitNumber file : files_from(from, files_)) {
     try {
-      ArchiveFileReader reader(folder_, history_, file, tail_of(file));
+      ArchiveFileReader reader = open_file(file);
       while (const auto record = reader.next()) {
         const auto* commit = std::get_if<WholeCommit>(&*record);
         if (commit == nullptr || commit->number < from) continue;
@@ -380,9 +381,9 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     }
     require_checked_join(own, reached, path_of(files[i]));
     if (tolerate == Tolerate::nothing && reader && own) require_whole(files[i - 1], *reader, *own);
+    reader.reset();
     try {
-      const RecordReader& records =
-          reader.emplace(folder_, history_, files[i], tail_of(files[i])).records();
+      const RecordReader& records = reader.emplace(open_file(files[i])).records();
       needs_end |= records.end().offset > 0 && records.format() != first_record_format;
       if (!read_file(*reader, reached, runs, revision, visit, rest_is_elsewhere)) return;
     } catch (const Damage& damage) {
@@ -454,6 +455,25 @@ bool ArchiveReader::was_passed_blank(std::span<const CommitNumber> files,
 
 std::optional<ArchiveHeader> ArchiveReader::header(CommitNumber file) const {
   return header_of(folder_, history_, file);
+}
+
+std::uint64_t ArchiveReader::counted_bytes(CommitNumber file) const {
+  const auto later = std::ranges::upper_bound(files_, file);
+  try {
+    const auto next = later != files_.end() ? header(*later) : std::nullopt;
+    if (next && next->previous && next->previous->after == file &&
+        next->previous->was_left_open()) {
+      return next->previous->sound_bytes();
+    }
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): whoever needs that file reports it.
+  }
+  return std::numeric_limits<std::uint64_t>::max();
+}
+
+ArchiveFileReader ArchiveReader::open_file(CommitNumber file) const {
+  ArchiveFileReader reader(folder_, history_, file, tail_of(file));
+  reader.end_at(counted_bytes(file));
+  return reader;
 }
 
 SpareFrames ArchiveReader::tail_of(CommitNumber file) const {

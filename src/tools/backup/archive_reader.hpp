@@ -68,6 +68,9 @@ class ArchiveReader {
   void salvage_accounts(CommitNumber file, const Visit& visit,
                         std::vector<std::string>& doubts) const;
   [[nodiscard]] std::optional<ArchiveHeader> header(CommitNumber file) const;
+  // How much of the file counts, by the header of the next.
+  [[nodiscard]] std::uint64_t counted_bytes(CommitNumber file) const;
+  [[nodiscard]] ArchiveFileReader open_file(CommitNumber file) const;
   [[nodiscard]] SpareFrames tail_of(CommitNumber file) const;
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
   [[nodiscard]] bool is_torn(std::span<const CommitNumber> files,

@@ -132,6 +132,21 @@ TEST_F(SickLink, AStandbyThatFallsSilentEachSecondIsNotReadmittedEachSecond) {
   EXPECT_TRUE(soon([&] { return cluster.whole(); }, 40s));
 }
 
+TEST_F(SickLink, NoStandbyIsDroppedWhileAllDisksStallAlike) {
+  for (Node& node : members()) {
+    node.before_disk = [&](const SimDisk::Operation& operation) {
+      if (operation.kind == SimDisk::Operation::Kind::force && operation.name.starts_with("log/") &&
+          scheduler.dice().percent(25)) {
+        scheduler.sleep(25ms);
+      }
+      return false;
+    };
+  }
+  pass(30s);
+  EXPECT_EQ(notes(a, "dropping"), 0);
+  EXPECT_EQ(term(), 1U);
+}
+
 // The parameter says how much later the primary dies.
 class SlowStandbys : public UnderLoad, public testing::WithParamInterface<int> {
  protected:

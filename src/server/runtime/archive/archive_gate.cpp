@@ -199,6 +199,7 @@ void ArchiveGate::on_backup(CommitNumber commit) {
   MutexLock lock(mutex_);
   if (!open_) return;
   backup_ = std::max(backup_.value_or(0), commit);
+  backup_is_new_ = true;
   clock_.wake_all();
   sleep_until(lock, now() + longest_backup_wait,
               [this]() STRAKE_REQUIRES(mutex_) { return !backup_; });
@@ -218,7 +219,7 @@ bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
   MutexLock lock(mutex_);
   sleep_until(lock, now() + rest, [&]() STRAKE_REQUIRES(mutex_) {
     const bool wanted = news_ || archived_ < wanted_ || archived_revision_ < wanted_revision_;
-    return closed_ || backup_ || prepared_ < announced_ || (eager && wanted);
+    return closed_ || backup_is_new_ || prepared_ < announced_ || (eager && wanted);
   });
   news_ = false;
   return !closed_;
@@ -241,9 +242,14 @@ std::optional<CommitNumber> ArchiveGate::backup() {
   return backup_;
 }
 
+std::optional<CommitNumber> ArchiveGate::take_new_backup() {
+  const MutexLock lock(mutex_);
+  return std::exchange(backup_is_new_, false) ? backup_ : std::nullopt;
+}
+
 void ArchiveGate::on_backup_noted(CommitNumber commit) {
   const MutexLock lock(mutex_);
-  if (backup_ == commit) backup_.reset();
+  if (backup_ == commit && !backup_is_new_) backup_.reset();
   clock_.wake_all();
 }
 

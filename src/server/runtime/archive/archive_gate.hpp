@@ -73,6 +73,8 @@ class ArchiveGate final : public storage::LogTail::Listener {
   void on_prepared(std::uint64_t backups);
   // The commit of the newest backup that it has not taken note of.
   [[nodiscard]] std::optional<CommitNumber> backup();
+  // The same, but only once for each backup.
+  [[nodiscard]] std::optional<CommitNumber> take_new_backup();
   void on_backup_noted(CommitNumber commit);
   void on_reached(std::uint64_t identity) { reached_ = identity; }
   // The archive may come to have this commit, even if its write fails.
@@ -129,6 +131,7 @@ class ArchiveGate final : public storage::LogTail::Listener {
   std::uint64_t announced_ STRAKE_GUARDED_BY(mutex_) = 0;  // Both count backups.
   std::uint64_t prepared_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::optional<CommitNumber> backup_ STRAKE_GUARDED_BY(mutex_);
+  bool backup_is_new_ STRAKE_GUARDED_BY(mutex_) = false;
 
   std::unique_ptr<ArchiveMarker> marker_ STRAKE_GUARDED_BY(mutex_);  // It is set only once.
   CommitNumber marked_ STRAKE_GUARDED_BY(mutex_) = 0;

@@ -22,7 +22,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration interval = 100ms;
 constexpr Duration retry_interval = 1s;
-constexpr Duration survey_interval = 1s;
 // How long a start waits for files that were once unreadable.
 constexpr Duration passed_files_wait = 1s;
 // A commit waits for the write that is under way, for its own, and behind a commit that did both.
@@ -65,12 +64,12 @@ void Archiver::run() {
 
 void Archiver::keep_copying() {
   for (bool last = false, worked_before = false;;) {
-    const auto backup = gate_.backup();
-    if (backup) note_backup(*backup);
+    if (const auto backup = gate_.take_new_backup()) note_backup(*backup);
     const std::uint64_t announced = gate_.announced();
     const bool worked = try_to_catch_up(last);
     if (!worked) gate_.on_prepared(announced);  // No backup waits for an archive that is stuck.
-    if (backup) gate_.on_backup_noted(*backup);
+    if (!worked && unsurveyed_backup_)
+      gate_.on_backup_noted(*std::exchange(unsurveyed_backup_, {}));
     if (last) return;
     const bool failed_again = !std::exchange(worked_before, worked) && !worked;
     last = !gate_.wait_for_work(failed_again ? retry_interval : interval, /*eager=*/worked);
@@ -107,14 +106,13 @@ void Archiver::catch_up(bool last) {
       throw ForeignArchive(writer_->folder(), writer_->through().value());
     }
     if (setup_.tail_bytes > 0 && !more) writer_->use_tail(setup_.tail_bytes);
-    const bool surveying = began >= survey_due_;
-    if (surveying) survey();
+    const bool surveying = survey_if_due(last);
     gate_.on_reached(place_.identity);
     gate_.on_archived(*writer_->through(), writer_->revision(),
                       !more && gate_.now() - began < quick_write);
     writer_->tidy(/*all=*/surveying, setup_.slow_work);
     // A backup is noted between passes, and under load the log may never end.
-    if (gate_.backup() && !surveying && !last) break;
+    if (gate_.backup() && !unsurveyed_backup_ && !surveyor_.is_busy() && !surveying && !last) break;
   }
 }
 
@@ -127,13 +125,14 @@ void Archiver::halt(const ForeignArchive& proof) {
 
 // From now on the archive need only reach back to this backup.
 void Archiver::note_backup(CommitNumber commit) {
+  unsurveyed_backup_ = commit;
+  next_survey_ = std::max(next_survey_, Survey::soon);
   if (!try_to_load_state()) return;
   const bool first = std::exchange(state_->lacks_backup, false);  // It may precede the first file.
   state_->needed_from = first ? commit : std::max(state_->needed_from.value_or(0), commit);
   shows_no_backup_ = false;
   if (found_empty_) state_->identity.reset();
   std::ignore = try_to_save();  // The next survey tries again, and reports.
-  survey_due_ = {};
 }
 
 void Archiver::load_state() {
@@ -165,14 +164,17 @@ void Archiver::open() {
   const bool loaded = try_to_load_state();  // Its failure must not hide an old disk.
   const std::string name = history_folder_name(source_.history);
   const auto found = Directory::find(place_.path / name);
+  // Within one founding each primary has all that its predecessor had, and that has looked.
+  const bool succeeds = found && setup_.reign && was_claimed(*found, {setup_.reign->founding, 0});
   if (found) {
     require_confirmed_commits(*found, source_.history, source_.epochs);
     require_confirmed_accounts(*found, newest_accounts_);
+    const bool waits = std::exchange(starting_, false) && !succeeds;
     passed_.look(*found, source_.history, source_.epochs, newest_accounts_,
-                 std::exchange(starting_, false) ? passed_files_wait : Duration());
+                 waits ? passed_files_wait : Duration());
   }
   if (!loaded) load_state();
-  if (found && !survey_) make_up_for_earlier_releases(*found);
+  if (found && !has_opened_) make_up_for_earlier_releases(*found);
   noted_file_.reset();
   found_empty_ = false;
   source_.newest_file = state_->newest_file;
@@ -182,12 +184,19 @@ void Archiver::open() {
   answer_tenures(archive, pedigree_);
   const Directory folder = archive.make_child(name);
   if (!found) answer_tenures(archive, pedigree_);  // An archive with no folder records no tenure.
-  writer_.emplace(setup_.reign ? take_over(folder) : folder, source_, setup_.file_bytes,
-                  /*for_backup=*/gate_.announced() > afresh_for_);
-  survey_.emplace(folder, source_.history);
-  if (read_link(setup_.database).archive != place_.path) survey_->force_all();
+  if (setup_.reign) {
+    take_over(folder);
+  } else {
+    writer_.emplace(folder, source_, setup_.file_bytes,
+                    /*for_backup=*/gate_.announced() > afresh_for_);
+  }
+  const bool was_open = std::exchange(has_opened_, true);
+  const bool clients_wait = setup_.reign && !was_open;
+  const fs::path last_used = read_link(setup_.database).archive;
+  const bool has_moved = last_used != place_.path && !(succeeds && last_used.empty());
+  surveyor_.begin_afresh(folder, source_.history, has_moved);
   if (!state_->needed_from) need_all_of(folder);
-  survey_due_ = {};
+  next_survey_ = clients_wait ? Survey::soon : Survey::needed;
 }
 
 // For a database that knows of no backup.
@@ -223,23 +232,25 @@ Directory Archiver::reach_archive() {
 void Archiver::require_its_files(const Directory& archive) {
   if (!state_->has_had_files() || state_->identity != place_.identity) return;
   require_history(archive, source_.history);
-  found_empty_ =
-      archived_files(Directory(place_.path / history_folder_name(source_.history))).empty();
+  const Directory folder(place_.path / history_folder_name(source_.history));
+  found_empty_ = !folder.contains(archive_file_name(state_->newest_file.value_or(0))) &&
+                 archived_files(folder).empty();
   if (!found_empty_) return;
   throw Error(fmt::format(
       "{} no longer has its files. Put them back, or take a new backup to begin it afresh",
       place_.path.string()));
 }
 
-// A predecessor that is healthy leaves in a moment, which saves copying its files.
-Directory Archiver::take_over(const Directory& folder) {
+// A predecessor that is healthy leaves in a moment, which saves making a tail.
+void Archiver::take_over(const Directory& folder) {
   constexpr int most_looks = 20;
   await_log();
   for (int look = 0; look < most_looks && has_writer(folder); ++look) {
     std::ignore = gate_.wait_for_work(interval / most_looks, /*eager=*/false);
   }
   if (!fence_) fence_.emplace(*setup_.reign);
-  return fence_->claim(folder, /*for_backup=*/gate_.announced() > afresh_for_);
+  fence_->claim(writer_, folder, source_, setup_.file_bytes,
+                /*for_backup=*/gate_.announced() > afresh_for_);
 }
 
 LogExcerpt Archiver::read_log() {
@@ -261,15 +272,38 @@ void Archiver::await_log() {
   gate_.await_log([this] { return store_->tail().is_confirmed(); });
 }
 
+// Lets the surveyor tell a file that the writer has just begun from a stranger's.
+class Archiver::Writing {
+ public:
+  explicit Writing(Archiver& archiver) : archiver_(archiver) { ++archiver_.writes_; }
+  Writing(const Writing&) = delete;
+  Writing& operator=(const Writing&) = delete;
+  ~Writing() {
+    archiver_.newest_file_ = archiver_.writer_->newest_file();
+    ++archiver_.writes_;
+    archiver_.writes_.notify_all();
+  }
+
+ private:
+  Archiver& archiver_;
+};
+
+CommitNumber Archiver::newest_file() {
+  if (const std::uint64_t writes = writes_; writes % 2 == 1) writes_.wait(writes);
+  return newest_file_;
+}
+
 void Archiver::write(const LogExcerpt& excerpt) {
   gate_.on_attempt(excerpt.through());
   if (const auto had = writer_->through();
       (had || excerpt.skipped) && had.value_or(0) < excerpt.after) {
     gate_.on_gap(excerpt.after);
+    next_survey_ = Survey::needed;
   }
   // The excerpt was read before any later backup chose its state, however slow this write is.
   const std::uint64_t announced = gate_.announced();
   if (announced > afresh_for_) await_log();
+  const Writing writing(*this);
   if (announced > afresh_for_ && writer_->begin_afresh(excerpt)) {
     afresh_for_ = announced;
     gate_.on_prepared(announced);
@@ -283,36 +317,30 @@ void Archiver::write(const LogExcerpt& excerpt) {
   state_->identity = place_.identity;
   state_->newest_file = file;
   if (!state_->needed_from) state_->needed_from = excerpt.after;
-  survey_due_ = {};
+  next_survey_ = std::max(next_survey_, Survey::soon);
 }
 
-void Archiver::survey() {
+bool Archiver::survey_if_due(bool last) {
+  const bool waits = next_survey_ == Survey::needed || (last && next_survey_ == Survey::soon);
+  if (!waits && !(next_survey_ == Survey::soon ? !surveyor_.is_busy() : surveyor_.is_due())) {
+    return false;
+  }
   std::ignore = open_archive(place_);
   passed_.look(writer_->folder(), source_.history, source_.epochs, newest_accounts_);
   std::optional<std::string> problem = try_to_save();
-  try {
-    const auto gap =
-        survey_->last_gap(state_->needed_from.value(), writer_->current_file().value());
-    if (gap) {
-      gate_.on_gap(*gap);
-      problem = fmt::format(
-          "the archive has a gap that ends at commit {}, so it cannot carry earlier backups past "
-          "it; put back any files that were moved, or take a new backup",
-          *gap);
-    } else if (setup_.slow_work == std::launch::async) {
-      scrub_.look(writer_->folder(), survey_->unread(),
-                  {writer_->current_file().value(), writer_->forced_bytes()});
-    }
-  } catch (const Error& error) {
-    problem = fmt::format("the archive may have a gap, as {}; take a new backup", error.what());
-  }
   if (!problem && (state_->lacks_backup || shows_no_backup_)) {
     problem =
         "the archive has no backup to carry forward, so it cannot restore this history; take a new "
         "backup";
   }
-  gate_.on_survey(std::move(problem));
-  survey_due_ = gate_.now() + survey_interval;  // From its end, however long it took.
+  next_survey_ = Survey::when_due;
+  surveyor_.survey({.folder = writer_->folder(),
+                    .needed_from = state_->needed_from.value(),
+                    .newest = {writer_->current_file().value(), writer_->forced_bytes()},
+                    .problem = std::move(problem),
+                    .backup = std::exchange(unsurveyed_backup_, std::nullopt)},
+                   waits ? std::launch::deferred : setup_.slow_work);
+  return true;
 }
 
 // Returns the problem, if there is one. It must not stop the archive, as the database's disk may

@@ -4,13 +4,12 @@
 #include "archive/fence.hpp"
 #include "archive/identity.hpp"
 #include "archive/passed_files.hpp"
-#include "archive/scrub.hpp"
 #include "archive/state.hpp"
-#include "archive/survey.hpp"
 #include "archive/writer.hpp"
 #include "base/alarm.hpp"
 #include "folder/folder.hpp"
 #include "runtime/archive/archive_gate.hpp"
+#include "runtime/archive/archive_surveyor.hpp"
 #include "runtime/threads/revocable_ref.hpp"
 
 namespace strake::server {
@@ -43,6 +42,8 @@ class Archiver {
   void close_gate();
 
  private:
+  class Writing;
+
   void keep_copying();
   [[nodiscard]] bool try_to_catch_up(bool last);
   void catch_up(bool last);
@@ -51,7 +52,7 @@ class Archiver {
   void load_state();
   [[nodiscard]] bool try_to_load_state();
   void open();
-  [[nodiscard]] Directory take_over(const Directory& folder);
+  void take_over(const Directory& folder);
   void make_up_for_earlier_releases(const Directory& folder);
   void need_all_of(const Directory& folder);
   [[nodiscard]] Directory reach_archive();
@@ -59,7 +60,8 @@ class Archiver {
   [[nodiscard]] LogExcerpt read_log();
   void await_log();
   void write(const LogExcerpt& excerpt);
-  void survey();
+  [[nodiscard]] bool survey_if_due(bool last);
+  [[nodiscard]] CommitNumber newest_file();
   [[nodiscard]] std::optional<std::string> try_to_save();
 
   const Setup setup_;
@@ -80,13 +82,21 @@ class Archiver {
 
   std::optional<ArchiveFence> fence_;
   std::optional<ArchiveWriter> writer_;
-  std::optional<ArchiveSurvey> survey_;
-  ArchiveScrub scrub_;
   PassedFileWatch passed_{setup_.slow_work};
   std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
   std::optional<LogExcerpt> unwritten_;
   std::uint64_t afresh_for_ = 0;  // How many backups had been announced when it began a file.
-  Time survey_due_;
+  // A survey is `needed` if commits are waiting for nothing, and health could be untrue without it.
+  enum class Survey : std::uint8_t { when_due, soon, needed };
+  Survey next_survey_ = Survey::when_due;
+  std::optional<CommitNumber> unsurveyed_backup_;
+  bool has_opened_ = false;
+
+  // It is odd while the writer may be beginning a file.
+  std::atomic<std::uint64_t> writes_ = 0;
+  std::atomic<CommitNumber> newest_file_ = 0;
+  ArchiveSurveyor surveyor_{gate_, [this] { return newest_file(); },
+                            setup_.slow_work == std::launch::async};
 };
 
 // Runs an archiver on a thread, and opens its gate.

@@ -1,6 +1,7 @@
 #include "store/commit/flush_pace.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace strake {
 namespace {
@@ -30,6 +31,7 @@ void FlushPace::note(Duration took, Time ended) {
 }
 
 void FlushPace::widen() {
+  gap_ = std::max(gap_, std::exchange(ended_gap_, {}));
   if (gap_ > Duration{} && calm_windows_ > patience_) {
     patience_ = std::min(2 * patience_, most_patience);
   }
@@ -40,8 +42,12 @@ void FlushPace::widen() {
 }
 
 void FlushPace::narrow() {
-  if (++calm_windows_ > patience_) gap_ -= gap_ / 8;
-  if (gap_ >= shortest_gap) return;
+  if (++calm_windows_ > patience_) {
+    if (patience_ == 1 && gap_ > Duration{}) ended_gap_ = std::exchange(gap_, {});
+    gap_ -= gap_ / 8;
+  }
+  if (calm_windows_ > patience_ + windows_to_recover) ended_gap_ = {};
+  if (std::max(gap_, ended_gap_) >= shortest_gap) return;
   gap_ = {};
   granted_ = 0;
   patience_ = 1;

@@ -25,7 +25,8 @@ class UsualTime {
 // 1. The gap grows while forces keep stalling. An evenly slow disk never stalls, and gets none.
 // 2. It stays near the rate that the disk has lately granted, since a disk that stalls for reasons
 //    of its own gains nothing from it.
-// 3. It shrinks once the stalls stop: soon at first, and later each time that they come back.
+// 3. It ends once the stalls stop. If they come straight back, the gap was what had stopped them.
+//    It then returns, and shrinks only by degrees, and later each time that they come back.
 class FlushPace {
  public:
   void on_force(Time began) { last_began_ = began; }
@@ -48,6 +49,7 @@ class FlushPace {
 
   double granted_ = 0;  // The most forces in a window that stalled, fading.
   unsigned calm_windows_ = 0;
+  Duration ended_gap_{};   // For as long as stalls would be its ending's doing.
   unsigned patience_ = 1;  // In calm windows.
 };
 

@@ -14,12 +14,13 @@ constexpr std::uint64_t shared_history = 7;
 
 // A primary's archiver, which has caught up with the last of `epochs`.
 struct Reigning {
-  Reigning(const Directory& folder, std::vector<Epoch> epochs)
+  Reigning(const Directory& folder, std::vector<Epoch> epochs,
+           std::uint64_t file_bytes = 6 * block_size)
       : source{.history = shared_history,
                .epochs = std::move(epochs),
                .extents = {Extent{}},
                .replicated = true} {
-    writer.emplace(fence.claim(folder), source, /*file_bytes=*/6 * block_size);
+    fence.claim(writer, folder, source, file_bytes);
     through = writer->through().value_or(0);
     writer->append({through});
     while (through < source.epochs.back().after) commit();
@@ -85,13 +86,22 @@ void freeze_at_each_step(
     }
     ASSERT_TRUE(successor || step > 50);
     if (!successor) break;
-    ASSERT_TRUE(archive.contents() == left) << step;
+    // It may have added to a file that the successor has left, past all that counts.
+    auto found = archive.contents();
+    for (const CommitNumber file : archived_files(archive.folder)) {
+      const auto header = header_of(archive.folder, shared_history, file);
+      if (!header || !header->previous || !header->previous->was_left_open()) continue;
+      const std::string name = archive_file_name(header->previous->after);
+      ASSERT_GE(found.at(name).size(), header->previous->sound_bytes()) << step;
+      for (auto* files : {&found, &left}) files->at(name).resize(header->previous->sound_bytes());
+    }
+    ASSERT_TRUE(found == left) << step;
     successor->commit();
     ASSERT_EQ(archive.restorable(), successor->through) << step;
   }
 }
 
-TEST(ArchiveReigns, APrimaryThatFreezesAtAnyStepChangesNothingOnceItWakes) {
+TEST(ArchiveReigns, APrimaryThatFreezesAtAnyStepChangesNothingThatCountsOnceItWakes) {
   freeze_at_each_step([](const Directory& /*folder*/, const auto& take_over) { take_over(); });
 }
 
@@ -112,7 +122,7 @@ TEST(ArchiveReigns, NorDoesOneWhoseMachineStillKnowsItsFolderByName) {
   });
 }
 
-TEST(ArchiveReigns, OnlyTheFilesOfOneThatHasLeftAreNotCopied) {
+TEST(ArchiveReigns, OnlyTheTailOfOneThatHasLeftIsKept) {
   for (const bool leaves : {false, true}) {
     const SharedArchive archive(1);
     {
@@ -120,20 +130,66 @@ TEST(ArchiveReigns, OnlyTheFilesOfOneThatHasLeftAreNotCopied) {
       first.writer->close();
       if (leaves) first.fence.leave();
     }
-    const PrivateFile file(archive.folder, archive_file_name(0), O_RDONLY);
+    const PrivateFile tail(archive.folder, archive_tail_name, O_RDONLY);
+    const PrivateFile end(archive.folder, archive_end_name, O_RDONLY);
     const Reigning second(archive.folder, {{100}, {101}});
-    EXPECT_EQ(file.is_at(archive.folder), leaves);
+    EXPECT_EQ(tail.is_at(archive.folder), leaves);
+    EXPECT_EQ(end.is_at(archive.folder), leaves);
+  }
+}
+
+TEST(ArchiveReigns, ATakeoverDoesNoMoreForALongerFile) {
+  const auto operations = [](int commits) {
+    SharedArchive archive(1);
+    {
+      Reigning first(archive.folder, {{100}}, /*file_bytes=*/1 << 30);
+      for (int i = 0; i < commits; ++i) {
+        first.commit();
+        first.writer->tidy(/*all=*/true, std::launch::deferred);
+      }
+      first.writer->close();
+    }
+    int count = 0;
+    archive.frail.before = [&](const SimDisk::Operation& /*operation*/) {
+      ++count;
+      return false;
+    };
+    Reigning second(archive.folder, {{100}, {101, CommitNumber(commits)}});
+    archive.frail.before = nullptr;
+    second.commit();
+    EXPECT_EQ(archive.restorable(), commits + 1);
+    return count;
+  };
+  EXPECT_EQ(operations(600), operations(3));
+}
+
+TEST(ArchiveReigns, ASuccessorThatFailsBeforeItsOwnFileGoesOnInACopy) {
+  const SharedArchive archive(1);
+  Reigning first(archive.folder, {{100}});
+  first.commit();
+  const PrivateFile file(archive.folder, archive_file_name(0), O_RDONLY);
+  const ArchiveSource source{shared_history, {{100}, {101, 1}}, {Extent{}}};
+  ArchiveFence fence({1, 2});
+  for (const bool is_first_try : {true, false}) {
+    std::optional<ArchiveWriter> writer;
+    fence.claim(writer, archive.folder, source, /*file_bytes=*/1 << 30);
+    EXPECT_EQ(writer->through(), 1);
+    EXPECT_EQ(file.is_at(archive.folder), is_first_try);
   }
 }
 
 TEST(ArchiveReigns, WhatAFailedRenameLeftKeepsNoFileFromBeingMade) {
   const SharedArchive archive(1);
+  const ArchiveSource source{shared_history, {{100}}, {Extent{}}};
   ArchiveFence fence({1, 1});
-  std::ignore = fence.claim(archive.folder);
+  std::optional<ArchiveWriter> writer;
+  fence.claim(writer, archive.folder, source, /*file_bytes=*/1 << 30);
+  writer.reset();
   constexpr int making = O_WRONLY | O_CREAT | O_EXCL;
   const std::string name = archive_file_name(0);
   std::ignore = archive.folder.open(archive.folder.list().at(0) + '/' + name, making);
-  std::ignore = fence.claim(archive.folder).open(name, making);
+  fence.claim(writer, archive.folder, source, /*file_bytes=*/1 << 30);
+  writer->append({0});
   EXPECT_TRUE(archive.folder.contains(name));
 }
 

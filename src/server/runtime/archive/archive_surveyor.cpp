@@ -1,0 +1,68 @@
+#include "runtime/archive/archive_surveyor.hpp"
+
+#include <fmt/core.h>
+
+#include "base/priority.hpp"
+
+namespace strake::server {
+namespace {
+
+constexpr Duration shortest_rest = std::chrono::seconds(1);
+constexpr int rest_per_survey = 10;
+constexpr Duration longest_rest = std::chrono::seconds(10);
+
+}  // namespace
+
+void ArchiveSurveyor::await() {
+  if (running_.valid()) running_.get();
+}
+
+void ArchiveSurveyor::begin_afresh(const Directory& folder, std::uint64_t history, bool has_moved) {
+  await();
+  survey_.emplace(folder, history);
+  if (has_moved) survey_->force_all();
+}
+
+void ArchiveSurveyor::survey(Order order, std::launch policy) {
+  await();
+  if (policy != std::launch::async) return run(order);
+  busy_ = true;
+  try {
+    running_ = std::async(policy, [this, order = std::move(order)] {
+      set_priority(Priority::background);
+      run(order);
+      busy_ = false;
+      if (gate_.backup()) gate_.on_news();  // It came too late for this survey.
+    });
+  } catch (...) {
+    busy_ = false;
+    throw;
+  }
+}
+
+void ArchiveSurveyor::run(const Order& order) {
+  const Time began = gate_.now();
+  const auto found = find_problem(order);
+  gate_.on_survey(found ? found : order.problem);
+  if (order.backup) gate_.on_backup_noted(*order.backup);
+  const Time now = gate_.now();
+  due_ = now + std::clamp((now - began) * rest_per_survey, shortest_rest, longest_rest);
+}
+
+std::optional<std::string> ArchiveSurveyor::find_problem(const Order& order) {
+  try {
+    if (const auto gap = survey_->last_gap(order.needed_from, order.newest.file, newest_file_)) {
+      gate_.on_gap(*gap);
+      return fmt::format(
+          "the archive has a gap that ends at commit {}, so it cannot carry earlier backups past "
+          "it; put back any files that were moved, or take a new backup",
+          *gap);
+    }
+    if (scrubs_) scrub_.look(order.folder, survey_->unread(), order.newest);
+    return std::nullopt;
+  } catch (const std::exception& error) {
+    return fmt::format("the archive may have a gap, as {}; take a new backup", error.what());
+  }
+}
+
+}  // namespace strake::server

@@ -1,0 +1,51 @@
+#pragma once
+#include <atomic>
+#include <future>
+
+#include "archive/scrub.hpp"
+#include "archive/survey.hpp"
+#include "runtime/archive/archive_gate.hpp"
+
+namespace strake::server {
+
+// Tells the gate whether the archive still carries the newest backup to the present. That takes
+// longer with each file, so it has a thread of its own. Its calls are for the archiver.
+class ArchiveSurveyor {
+ public:
+  struct Order {
+    Directory folder;
+    CommitNumber needed_from = 0;
+    ArchiveScrub::Growing newest;
+    // What is reported if it finds nothing worse.
+    std::optional<std::string> problem;
+    std::optional<CommitNumber> backup;  // Whose end waits for the result.
+  };
+
+  // `newest_file` is called on that thread. Only with `scrubs` are whole files read.
+  ArchiveSurveyor(ArchiveGate& gate, std::function<CommitNumber()> newest_file, bool scrubs)
+      : gate_(gate), newest_file_(std::move(newest_file)), scrubs_(scrubs) {}
+
+  // Forgets what it has read. After a move, it forces every file.
+  void begin_afresh(const Directory& folder, std::uint64_t history, bool has_moved);
+  // Waits for the survey that is under way, and for this one too unless `policy` is async.
+  void survey(Order order, std::launch policy);
+  [[nodiscard]] bool is_busy() const { return busy_; }
+  // It rests for longer after a longer survey.
+  [[nodiscard]] bool is_due() const { return !busy_ && gate_.now() >= due_.load(); }
+
+ private:
+  void await();
+  void run(const Order& order);
+  [[nodiscard]] std::optional<std::string> find_problem(const Order& order);
+
+  ArchiveGate& gate_;
+  const std::function<CommitNumber()> newest_file_;
+  const bool scrubs_;
+  std::optional<ArchiveSurvey> survey_;
+  ArchiveScrub scrub_;
+  std::atomic<bool> busy_ = false;
+  std::atomic<Time> due_;
+  std::future<void> running_;  // Last, as it waits for a thread that uses the rest.
+};
+
+}  // namespace strake::server
