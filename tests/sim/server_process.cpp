@@ -28,11 +28,27 @@ void ServerProcess::end(Exit exit, const std::string& reason) {
   on_exit_(exit, reason);
 }
 
-void ServerProcess::bury() {
+void ServerProcess::free_service() {
   for (const auto& socket : sockets_) socket->forget_session();
   sockets_.clear();
   forced_.clear();
   service_.reset();
+}
+
+void ServerProcess::stop_service() {
+  stopping_service_ = true;
+  ++stopped_services_;
+  while (service_threads_ > 0) rest(100us);
+  if (follower_) follower_->leave();
+  if (ended_) throw Killed{};
+  follower_.reset();
+  free_service();
+  timer_ = never;
+  stopping_service_ = false;
+}
+
+void ServerProcess::bury() {
+  free_service();
   driver_.reset();
   follower_.reset();
   store_.reset();
@@ -54,10 +70,17 @@ void ServerProcess::thread(Action body) {
   });
 }
 
-// Runs `action` on a thread of its own.
+// Runs `action` on a thread of its own, unless the service has been stopped by then.
 void ServerProcess::later(Duration delay, Action action) {
-  machine_.post(delay, [this, alive = shared_from_this(), action = std::move(action)]() mutable {
-    if (!ended_) thread(std::move(action));
+  if (stopping_service_) return;
+  const auto run = [this, service = stopped_services_, action = std::move(action)] {
+    if (service != stopped_services_) return;
+    ++service_threads_;
+    action();
+    --service_threads_;
+  };
+  machine_.post(delay, [this, alive = shared_from_this(), run] {
+    if (!ended_) thread(run);
   });
 }
 
@@ -142,12 +165,13 @@ Duration ServerProcess::indexing_latency() {
 }
 
 void ServerProcess::await_followers(CommitNumber durable) {
-  if (follower_) follower_->await(durable);
+  if (const auto follower = follower_) follower->await(durable);
   if (options_.longest_indexing > options_.thread_latency) rest(indexing_latency());
 }
 
 void ServerProcess::publish(Forced forced) {
   scheduler_.trace("server has forced commit {}", forced.state.commit());
+  if (!service_ || stopping_service_) return;
   const Duration lag = indexing_latency();
   forced_.emplace_back(scheduler_.now() + lag, std::move(forced));
   if (forced_.size() == 1) later(lag, [this] { tell_of_forces(); });

@@ -14,6 +14,8 @@ class Follower {
   // Both may wait. The first comes before anybody is served, and the second before each indexing.
   virtual void start() = 0;
   virtual void await(CommitNumber forced) = 0;
+  // Waits until it has copied the last commits, and its threads have ended.
+  virtual void leave() = 0;
   // Wakes its threads.
   virtual void on_end() = 0;
 };
@@ -79,8 +81,9 @@ class ServerProcess : private serving::Host,
   void serve();
   void run_store();
   void flush() override;
-  // It may wait.
+  // Both may wait. The second frees the service and the follower, once nothing uses them.
   void start_follower();
+  void stop_service();
 
   std::optional<Store> store_;
 
@@ -100,6 +103,7 @@ class ServerProcess : private serving::Host,
   LockChecker* lock_checker() override { return lock_checker_.get(); }
   void hand_over(Action body) override { later(latency(), std::move(body)); }
 
+  void free_service();
   void later(Duration delay, Action action);
   void turn(const Action& of_service) override;
   [[nodiscard]] Duration latency() { return scheduler_.dice().scale(1us, options_.thread_latency); }
@@ -116,7 +120,7 @@ class ServerProcess : private serving::Host,
   ServerOptions options_;
   OnExit on_exit_;
   std::optional<protocol::Members> members_;
-  std::unique_ptr<Follower> follower_;
+  std::shared_ptr<Follower> follower_;
   std::shared_ptr<LockChecker> lock_checker_;
   std::optional<LogDriver> driver_;
   std::optional<serving::Service> service_;
@@ -129,6 +133,9 @@ class ServerProcess : private serving::Host,
   std::uint64_t longest_turn_ = 0;
   Time timer_ = never;
   unsigned threads_ = 0;
+  unsigned service_threads_ = 0;
+  unsigned stopped_services_ = 0;
+  bool stopping_service_ = false;
   bool ended_ = false;
 };
 

@@ -22,7 +22,7 @@ void Follower::restart() {
 }
 
 void Follower::note_durable(LogPoint point) {
-  if (log_.note_durable(point)) parts_.host.wake_indexer();
+  if (log_.note_durable(point)) parts_.host.wake_log();
 }
 
 void Follower::on_append(Append append, Time now) {
@@ -114,7 +114,7 @@ void Follower::take_inbox(Time now) {
     waiting_since_ = never;
     if (acceptance.shared.address > shared_.address) shared_ = acceptance.shared;
   }
-  if (log_.has_work()) parts_.host.wake_writer();
+  if (log_.has_work()) parts_.host.wake_log();
   note_durable(shared_.address < durable_.address ? shared_ : durable_);
 
   if (result == Result::gap) restart();

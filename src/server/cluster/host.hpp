@@ -38,12 +38,11 @@ class Host {
   // Ends any sessions, stops those threads, destroys the store and calls Member::on_closed(). No
   // job that uses it is running.
   virtual void close_store() = 0;
-  // Have the driver's threads call LogDriver::write() and index(). Only while the store is open.
-  virtual void wake_writer() = 0;
-  virtual void wake_indexer() = 0;
+  // Calls LogDriver::on_work(). Only while the store is open.
+  virtual void wake_log() = 0;
 
   // The store's epoch has begun, and all earlier read leases have ended, so commits need not wait
-  // for them. A store is served once at most.
+  // for them.
   virtual void start_serving() = 0;
   // Member::may_serve() has said no, and would now say yes.
   virtual void resume_serving() = 0;
@@ -54,6 +53,9 @@ class Host {
   // and calls Member::on_leases_returned() once all have gone. That only saves waiting for their
   // read leases to run out.
   virtual void stop_serving(const std::optional<Address>& successor) = 0;
+  // After that: destroys the service and the archiver, but keeps the store open, and calls
+  // Member::on_service_ended(). The store may then be served again.
+  virtual void end_service() = 0;
   // A serving quorum of another generation outranks this folder. Marks it, and stops the server.
   virtual void give_way_to(const Evidence& quorum) = 0;
 };

@@ -122,12 +122,12 @@ void Leadership::replicate(Time now) {
     if_marked = std::min(if_marked, std::max(by_three, least_of(*set, &Feed::marked, end)));
     mark |= !three;
   }
-  if (log_.note_replicated(if_forced, if_marked)) parts_.host.wake_indexer();
+  if (log_.note_replicated(if_forced, if_marked)) parts_.host.wake_log();
 
   if (std::exchange(outflow_.mark, mark) == mark) return;
   log_.mark_every_force(mark);
   if (!mark) return;
-  parts_.host.wake_writer();
+  parts_.host.wake_log();
   for (auto& [name, feed] : feeds_) feed.heartbeat(std::nullopt, now);
 }
 

@@ -96,6 +96,11 @@ void Member::on_leases_returned(Time last_lost, Time now) {
   state_->advance(now);
 }
 
+void Member::on_service_ended(Time now) {
+  state_->finish_retiring(now);
+  state_->advance(now);
+}
+
 void Member::on_unreachable(bool unreachable, Time now) {
   state_->unreachable = unreachable;
   state_->advance(now);
@@ -153,6 +158,7 @@ Time Member::next_timer() const {
   const State& state = *state_;
   const Time due = state.gate.due();
   return std::min({state.next_heartbeat, due > state.woken ? due : never, state.parts.pace.due(),
+                   state.successor && due <= state.woken ? state.woken + 1ms : never,
                    state.follower ? state.follower->due() : never});
 }
 

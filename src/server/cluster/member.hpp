@@ -50,6 +50,7 @@ class Member {
   void on_closed(Time now);
   void on_clients_warned(Time now);
   // `last_lost` is when a session last ended without its client's Goodbye, or Time::min().
+  void on_service_ended(Time now);
   void on_leases_returned(Time last_lost, Time now);
   // Whether clients fail to reach this member. While they do, it leaves leading to another.
   void on_unreachable(bool unreachable, Time now);

@@ -6,6 +6,12 @@
 #include "base/check.hpp"
 
 namespace strake::cluster {
+namespace {
+
+// The most that a switchover waits for each of two things that save reopening the store.
+constexpr Duration time_to_retire = 40ms;
+
+}  // namespace
 
 Member::State::State(const Settings& settings, Membership membership, Disk& disk, Host& host,
                      Register& the_register, Time now)
@@ -25,7 +31,11 @@ void Member::State::advance(Time now) {
   if (follower && follower->has_whole_log()) trusted = true;
   if (!trusted) keeper.heed_witnesses(now);
   foundings.advance(report(now), now);
-  if (!leadership) campaign(now);
+  if (retirement_ && now >= retirement_->began + parts.settings.longest_stall) {
+    retirement_.reset();
+    keeper.release();
+  }
+  if (!leadership && !retirement_) campaign(now);
   if (leadership) rule(now);
   if (trusted && keeper.open() != nullptr) parts.membership.doubt.clear();
   if (parts.pace.take_due(now)) {
@@ -67,7 +77,7 @@ void Member::State::heartbeat(Time now) {
     if (now >= next_mark_) {
       next_mark_ = now + 1s;
       log().request_mark();
-      if (log().has_work()) parts.host.wake_writer();
+      if (log().has_work()) parts.host.wake_log();
     }
   }
   keeper.heartbeat(now);
@@ -135,6 +145,8 @@ Report Member::State::report(Time now) const {
   } else if (self.role == Role::recovering && disk_trouble != Trouble::none) {
     self.trouble = disk_trouble;
   }
+  // Its successor then goes on without it.
+  if (retirement_ && now >= retirement_->began + time_to_retire) self.role = Role::recovering;
   if (!parts.is_member(parts.name())) self.trouble = Trouble::not_a_member;
   if (election.has_won()) self.role = Role::candidate;
   if (leadership) self.role = gate.role();
@@ -260,7 +272,7 @@ void Member::State::on_opened(Store& store) {
         };
   };
   log().listen({.on_sealed = relay([this](const Buffer& group, Time now) {
-                  leadership->on_sealed(group, now);
+                  if (leadership) leadership->on_sealed(group, now);
                   note_work(now);
                 }),
                 .on_forced = relay([this](Time now) {
@@ -271,7 +283,9 @@ void Member::State::on_opened(Store& store) {
                   watch.on_marked();
                   on_forced(now);
                 }),
-                .on_room_wanted = relay([this](Time now) { leadership->heartbeat(now); }),
+                .on_room_wanted = relay([this](Time now) {
+                  if (leadership) leadership->heartbeat(now);
+                }),
                 .on_opened = relay([this](Time now) { advance(now); })});
   store.replica().listen_for_damage(relay([this](Time now) {
     if (trusted) keeper.open()->ask_for_what_is_damaged(now);
@@ -325,7 +339,7 @@ void Member::State::campaign(Time now) {
   if (!groups) return;
   check(!follower, "a new term has no earlier primary");
   parts.host.note(fmt::format("taking over in term {}", parts.term.number));
-  parts.host.wake_writer();
+  parts.host.wake_log();
   trusted = true;
   election.end();
   keeper.want_copy(false, std::nullopt, now);
@@ -353,14 +367,24 @@ void Member::State::rule(Time now) {
       step_down(*best, std::string(describe(sick)), now);
     }
   }
-  if (successor && (gate.role() != Role::leaving || gate.leases_ended(now))) {
-    const Handover handover{parts.term, *successor, gate.leases_ended(now)};
-    for (const Address& member : parts.membership.members) {
-      if (member.name != parts.name()) parts.host.send(member.name, handover);
-    }
-    election.on_handover(handover, now);
-    resign("it has handed over", now);
+  if (successor && (gate.role() != Role::leaving || gate.leases_ended(now))) hand_over(now);
+}
+
+void Member::State::hand_over(Time now) {
+  // A store whose disk is sick gets a fresh start.
+  const bool may_stay_open = gate.role() == Role::leaving && left_for == Trouble::none;
+  const bool stays_open = may_stay_open && log().is_settled();
+  if (may_stay_open && !stays_open && now < gate.stopped_at() + time_to_retire) return;
+
+  const Handover handover{parts.term, *successor, gate.leases_ended(now)};
+  for (const Address& member : parts.membership.members) {
+    if (member.name != parts.name()) parts.host.send(member.name, handover);
   }
+  election.on_handover(handover, now);
+  if (!stays_open) return resign("it has handed over", now);
+  stop_leading("it has handed over", now);
+  retirement_ = {now};
+  parts.host.end_service();
 }
 
 // A client may have called after the founding, and others would be served beside it. Without a
@@ -395,20 +419,31 @@ void Member::State::halt(const std::string& reason, Time now) {
   parts.host.note("no longer serving, since commits have been lost: " + reason);
   if (gate.role() == Role::primary) gate.stop(std::nullopt, now);
   log().halt(reason);
-  parts.host.wake_writer();
+  parts.host.wake_log();
 }
 
 const Address& Member::State::address_of(const Name& member) const {
   return *std::ranges::find(parts.membership.members, member, &Address::name);
 }
 
-void Member::State::resign(const std::string& reason, Time now) {
+void Member::State::stop_leading(const std::string& reason, Time now) {
   parts.host.note("no longer the primary: " + reason);
   gate.stop(std::nullopt, now);
   heir.clear();
   successor.reset();
   leadership.reset();
+}
+
+void Member::State::resign(const std::string& reason, Time now) {
+  stop_leading(reason, now);
   keeper.release();
+}
+
+void Member::State::finish_retiring(Time now) {
+  auto retirement = std::exchange(retirement_, std::nullopt);
+  if (!retirement) return;
+  if (!log().stop_leading()) return keeper.release();
+  if (auto& message = retirement->unanswered) on(message->first, std::move(message->second), now);
 }
 
 // Messages
@@ -439,6 +474,10 @@ void Member::State::on_report(const Name& from, const Report& report, Time now) 
 void Member::State::on(const Name& from, Append append, Time now) {
   if (!heeds(from, append.term, now) || keeper.open() == nullptr || keeper.foreign() || leadership)
     return;
+  if (retirement_) {
+    retirement_->unanswered = {from, std::move(append)};
+    return;
+  }
   if (!follower && !parts.is_saved()) return;
   if (!follower) follower.emplace(parts, keeper.open()->store.replica(), from);
   gate.on_answered(now);

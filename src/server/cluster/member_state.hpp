@@ -15,7 +15,8 @@ namespace strake::cluster {
 //    highest that it knows.
 // 2. It is trusted to have all that it ever acknowledged once it has led, or has forced a primary's
 //    whole log, in this process and founding and on this copy of the store.
-// 3. It follows, leads or takes a copy, never two at once. After leading, it reopens its store.
+// 3. It follows, leads or takes a copy, never two at once. After leading, it reopens its store,
+//    unless it has handed over with all of its log durable.
 // 4. Its disk records the founding, and that it has met another member, before it begins to follow
 //    one or adds one to the in-sync set.
 // 5. It gives up none of its log for a primary that has halted, since that may be what was lost.
@@ -55,6 +56,8 @@ struct Member::State {
   [[nodiscard]] std::optional<Name> best_successor(Time now) const;
   void step_down(const Name& next, const std::string& reason, Time now);
   void resign(const std::string& reason, Time now);
+  // The service that it has handed over has ended.
+  void finish_retiring(Time now);
   void halt(const std::string& reason, Time now);
   [[nodiscard]] const Address& address_of(const Name& member) const;
 
@@ -87,6 +90,12 @@ struct Member::State {
   using News =
       std::tuple<Founding, Revision, Term, Role, bool, bool, std::optional<Proposal::Step>>;
 
+  // From a handover until the service has ended, it can neither follow nor stand.
+  struct Retirement {
+    Time began;
+    std::optional<std::pair<Name, Append>> unanswered;  // The latest.
+  };
+
   [[nodiscard]] storage::LogPipeline& log() { return keeper.open()->store.replica().log(); }
   void check_rules();
   void save_membership();
@@ -102,11 +111,14 @@ struct Member::State {
   void tend_store(Time now);
   void campaign(Time now);
   void rule(Time now);
+  void hand_over(Time now);
+  void stop_leading(const std::string& reason, Time now);
   void halt_for_a_witness(Time now);
 
   const Jobs::Owner owner_ = Jobs::new_owner();
   std::uint64_t incarnation_ = 0;  // Zero until its first heartbeat.
   News announced_;
+  std::optional<Retirement> retirement_;
   Time read_at_ = Time::min();
   Time next_mark_ = Time::min();
 };

@@ -36,6 +36,8 @@ class ServiceGate {
   [[nodiscard]] Role role() const { return role_; }
   // Whether it has served and stopped, and no client can have a read lease any more.
   [[nodiscard]] bool leases_ended(Time now) const { return role_ == Role::leaving && now >= due_; }
+  // Of one that is leaving.
+  [[nodiscard]] Time stopped_at() const { return quiet_since_; }
   // When the wait to begin, or for leases to end, is over.
   [[nodiscard]] Time due() const { return due_; }
 

@@ -98,14 +98,15 @@ constexpr Duration time_to_leave_old_archive = std::chrono::seconds(2);
 class Engine {
  public:
   Engine(const Folder& folder, const Lineage& lineage, Store& store, const StoreOptions& options,
-         std::size_t workers, ServerHealth& server_health, AnchorKeeper& anchor, Alarm& alarm)
+         std::size_t workers, const std::shared_ptr<ServerHealth>& health, AnchorKeeper& anchor,
+         Alarm& alarm)
       : workers_(workers, alarm),
         // Nothing is published before the host has appended it.
         store_threads_(
-            store, [this](Forced forced) { host_.on_forced(std::move(forced)); }, server_health,
-            anchor, alarm),
+            store, [this](Forced forced) { host_.on_forced(std::move(forced)); }, health, anchor,
+            alarm),
         host_(core_settings(folder.keys(), lineage, options), pool_bytes(options), store,
-              {workers_, [this] { store_threads_.on_work(); }, server_health, alarm}) {}
+              {workers_, [this] { store_threads_.on_work(); }, *health, alarm}) {}
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
   // Commits that are in the log are forced and acknowledged before the clients are dismissed.
@@ -232,8 +233,8 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
     if (archive) mark_what_archive_lacks(server_health.archive(), *archive, store);
     const Lineage lineage = lineage_of(folder.directory());
     std::optional<AnchorKeeper::Running> anchoring;  // It outlasts the last commit.
-    Engine engine(folder, lineage, store, options.store, workers_within(file_limit), server_health,
-                  anchor, alarm);
+    Engine engine(folder, lineage, store, options.store, workers_within(file_limit), health, anchor,
+                  alarm);
     AccountService account_service(
         folder, store, std::move(accounts), engine.host(), server_health,
         {choice, archive, options.archive_required, server_health, [&] { context.stop(); }}, alarm);

@@ -22,10 +22,10 @@ constexpr std::uint64_t steps_per_report = 64;
 }  // namespace
 
 StoreThreads::StoreThreads(Store& store, std::function<void(Forced)> publish,
-                           ServerHealth& server_health, AnchorKeeper& anchor, Alarm& alarm)
+                           std::shared_ptr<ServerHealth> health, AnchorKeeper& anchor, Alarm& alarm)
     : store_(store),
       publish_(std::move(publish)),
-      server_health_(server_health),
+      health_(std::move(health)),
       anchor_(anchor),
       alarm_(alarm) {
   const auto start = [&](const char* name, auto job) {
@@ -46,6 +46,16 @@ StoreThreads::StoreThreads(Store& store, std::function<void(Forced)> publish,
   start("strake-room", &StoreThreads::make_room);
   for (int i = 0; i < maintainers; ++i) start("strake-clean", &StoreThreads::maintain);
   for (int i = 0; i < readers; ++i) start("strake-fetch", &StoreThreads::read_for_commits);
+}
+
+std::shared_ptr<ServerHealth> StoreThreads::health() const {
+  const MutexLock lock(reporting_);
+  return health_;
+}
+
+void StoreThreads::report_to(std::shared_ptr<ServerHealth> health) {
+  const MutexLock lock(reporting_);
+  health_.swap(health);  // The last one may take a while to destroy.
 }
 
 void StoreThreads::stop() {

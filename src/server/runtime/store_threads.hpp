@@ -17,14 +17,17 @@ namespace strake::server {
 // some clean and checkpoint, and others read the pages that commits wait for.
 class StoreThreads final : private LogDriver::Host {
  public:
-  StoreThreads(Store& store, std::function<void(Forced)> publish, ServerHealth& server_health,
-               AnchorKeeper& anchor, Alarm& alarm);
+  StoreThreads(Store& store, std::function<void(Forced)> publish,
+               std::shared_ptr<ServerHealth> health, AnchorKeeper& anchor, Alarm& alarm);
   StoreThreads(const StoreThreads&) = delete;
   StoreThreads& operator=(const StoreThreads&) = delete;
   ~StoreThreads() override { stop(); }
 
   // As LogDriver's. It may still be called after stop().
   void on_work() { driver_.on_work(); }
+  [[nodiscard]] std::shared_ptr<ServerHealth> health() const;
+  // Its archive is the one that commits wait for.
+  void report_to(std::shared_ptr<ServerHealth> health);
   // Forces what has been appended, and publishes it, before it returns.
   void stop();
 
@@ -32,10 +35,8 @@ class StoreThreads final : private LogDriver::Host {
   Time now() override { return LeaseClock::now(); }
   void wake() override { step_wanted_.raise(); }
   void publish(Forced forced) override { publish_(std::move(forced)); }
-  void note_force(Duration took) override { server_health_.on_flush(took); }
-  void await_followers(CommitNumber durable) override {
-    server_health_.archive().let_through(durable);
-  }
+  void note_force(Duration took) override { health()->on_flush(took); }
+  void await_followers(CommitNumber durable) override { health()->archive().let_through(durable); }
 
   void move_log();
   void help(Signal& wanted);
@@ -46,7 +47,8 @@ class StoreThreads final : private LogDriver::Host {
 
   Store& store_;
   const std::function<void(Forced)> publish_;
-  ServerHealth& server_health_;
+  mutable Mutex reporting_;
+  std::shared_ptr<ServerHealth> health_ STRAKE_GUARDED_BY(reporting_);
   AnchorKeeper& anchor_;
   Alarm& alarm_;
   Signal step_wanted_;

@@ -79,7 +79,7 @@ struct RevisionList {
   std::uint64_t limit = 0;        // StoreOptions::revision_bytes.
 };
 
-// Counts this epoch's appends, from 1.
+// Counts the appends since the store was opened, from 1.
 using LogPosition = std::uint64_t;
 
 struct Forced {

@@ -41,6 +41,25 @@ TEST_F(Warmth, AStandbyReadsThePagesThatThePrimaryOnlyReads) {
   EXPECT_GT(std::ranges::count_if(objects, is_cold), 0);
 }
 
+TEST_F(Warmth, APrimaryThatHandsOverKeepsItsStoreAndStaysInSync) {
+  Actor& writer = client();
+  for (int turn = 0; turn < 6; ++turn) {
+    Node& old = *cluster.primary();
+    const Store* const store = old.store();
+    const std::uint64_t flushes = store->status().flushes;
+    writer.write({p}, std::to_string(turn));
+    ASSERT_EQ(old.switch_over(&old == &a ? "b" : "a"), std::nullopt);
+    ASSERT_TRUE(soon([&] { return cluster.primary() != nullptr && cluster.primary() != &old; }));
+    writer.write({q}, std::to_string(turn));
+    ASSERT_TRUE(soon([&] { return cluster.whole(); }));
+    ASSERT_EQ(old.store(), store);
+    EXPECT_GE(store->status().flushes, flushes + 3);  // A store counts them from its opening.
+    EXPECT_EQ(truth(p), std::to_string(turn));
+  }
+  EXPECT_EQ(notes(a, "dropping") + notes(b, "dropping"), 0);
+  EXPECT_TRUE(cluster.converges(10s));
+}
+
 // A link of 100 MB/s that carries `log_rate` first, and what the pace allows.
 class SharedLink {
  public:

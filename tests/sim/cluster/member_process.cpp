@@ -206,6 +206,10 @@ void MemberProcess::stop_serving(const std::optional<cluster::Address>& successo
   store_->hang_up();
 }
 
+void MemberProcess::end_service() {
+  if (!ended_) store_->end_service([this] { post(&Member::on_service_ended); });
+}
+
 void MemberProcess::on_leases_returned(Time last_lost) {
   post([last_lost](Member& member, Time now) { member.on_leases_returned(last_lost, now); });
 }

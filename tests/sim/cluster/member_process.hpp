@@ -56,13 +56,13 @@ class MemberProcess final : public cluster::Host,
   }
   void post(Event event) override;
   void save(const cluster::Membership& membership) override;
-  void wake_writer() override { store_->flush(); }
-  void wake_indexer() override { store_->flush(); }
+  void wake_log() override { store_->flush(); }
   void send(const cluster::Name& to, const cluster::Message& message) override;
   void defer(std::function<void()> job, std::function<void(Time)> done) override;
   void open_store(AsMember how) override;
   void close_store() override;
   void start_serving() override;
+  void end_service() override;
   void resume_serving() override { store_->admit(); }
   void warn_clients(const cluster::Address& heir) override;
   void stop_serving(const std::optional<cluster::Address>& successor) override;

@@ -54,7 +54,7 @@ void MemberStore::accept_client(Connection& connection) {
   Client& client = clients_.emplace_back(&connection, connection.receivers[to_server]);
   connection.receivers[to_server] = [this, alive = shared_from_this(), &client](
                                         Connection& /*from*/, const Packet& packet) {
-    if (ended()) return;
+    if (ended() || client.is_over) return;
     if (!served_ && packet.kind == Packet::Kind::frame)
       owner_.hear(decode<protocol::Hello>(packet.frame.bytes()));
     client.inbox.push_back(packet);
@@ -69,7 +69,8 @@ void MemberStore::admit() {
 }
 
 void MemberStore::admit(Client& client) {
-  while (!client.inbox.empty() && served_ && !ended() && (stopped_ || owner_.may_serve())) {
+  while (!client.is_over && !client.inbox.empty() && served_ && !ended() &&
+         (stopped_ || owner_.may_serve())) {
     const Packet packet = std::move(client.inbox.front());
     client.inbox.pop_front();
     if (client.in_session) {
@@ -105,7 +106,7 @@ void MemberStore::warn(const std::string& heir) {
 void MemberStore::recall(const std::string& successor) {
   stopped_ = recalling_ = true;
   for (const Client& client : clients_) {
-    dismiss(*client.connection, protocol::Cause::leaving, successor);
+    if (!client.is_over) dismiss(*client.connection, protocol::Cause::leaving, successor);
   }
   admit();
   report_if_all_gone();
@@ -124,7 +125,24 @@ void MemberStore::dispose() {
 
 void MemberStore::hang_up() {
   stopped_ = true;
-  for (const Client& client : clients_) client.connection->send(to_client, {Packet::Kind::close});
+  for (const Client& client : clients_) {
+    if (!client.is_over) client.connection->send(to_client, {Packet::Kind::close});
+  }
+}
+
+void MemberStore::end_service(Action done) {
+  hang_up();
+  for (Client& client : clients_) {
+    client.is_over = true;
+    client.in_session = false;
+  }
+  thread([this, done = std::move(done)] {
+    while (!served_) rest(100us);
+    stop_service();
+    served_ = stopped_ = recalling_ = false;
+    last_lost_ = Time::min();
+    done();
+  });
 }
 
 }  // namespace strake::sim

@@ -22,6 +22,7 @@ class MemberStore final : public ServerProcess {
   // Tells its clients to go to `successor`, and its owner once they all have.
   void recall(const std::string& successor);
   void hang_up();
+  void end_service(Action done);
   // As bury(), and also lets go of the receivers that keep this alive.
   void dispose();
   // Takes a connection's first packet.
@@ -34,6 +35,7 @@ class MemberStore final : public ServerProcess {
     Connection::Receiver service;
     std::deque<Packet> inbox;
     bool in_session = false;
+    bool is_over = false;  // Its service has ended.
   };
 
   void recover(Disk& disk) override;

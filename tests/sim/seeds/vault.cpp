@@ -33,8 +33,10 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
       vault_.scheduler_.trace("the archive begins late");
       vault_.has_gap_ = true;
     }
+    threads_ = 2;
     process_.thread([this] {
       archiver_.run();
+      --threads_;
       if (is_newest()) alarm_.rethrow_if_sounded();
     });
     archiver_.open_gate();
@@ -45,7 +47,10 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
         vault_.settled_epochs_.insert(epoch.id);
       }
     }
-    process_.thread([this] { keep_backing_up(); });
+    process_.thread([this] {
+      keep_backing_up();
+      --threads_;
+    });
   }
 
   void await(CommitNumber forced) override {
@@ -53,6 +58,11 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
     note_promise(forced);
   }
 
+  void leave() override {
+    leaving_ = true;
+    archiver_.close_gate();
+    while (threads_ > 0) process_.rest(100us);
+  }
   void on_end() override { wake_all(); }
   [[nodiscard]] ServerProcess& process() const { return process_; }
 
@@ -92,7 +102,7 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
   }
 
   void keep_backing_up() {
-    for (Dice& dice = vault_.scheduler_.dice(); !vault_.auditing_;) {
+    for (Dice& dice = vault_.scheduler_.dice(); !vault_.auditing_ && !leaving_;) {
       try {
         if (vault_.backups_.size() == 1 || dice.percent(30)) back_up();
       } catch (const Error& error) {
@@ -100,13 +110,15 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
       }
       vault_.try_newest_backup();
       const Time due = now() + dice.scale(vault_.backup_interval_ / 4, vault_.backup_interval_);
-      while (now() < due) process_.rest(std::min<Duration>(20ms, due - now()));
+      while (now() < due && !leaving_) process_.rest(std::min<Duration>(20ms, due - now()));
     }
   }
 
   Vault& vault_;
   ServerProcess& process_;
   Signal changed_;
+  int threads_ = 0;
+  bool leaving_ = false;
   Alarm alarm_{[] {}};
   server::ArchiveGate gate_{this};
   server::Archiver archiver_;

@@ -58,9 +58,9 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void save(const cluster::Membership& membership) override;
   void open_store(AsMember how) override;
   void close_store() override { store_.close(); }
-  void wake_writer() override { store_.wake_writer(); }
-  void wake_indexer() override { store_.wake_indexer(); }
+  void wake_log() override { store_.wake_log(); }
   void start_serving() override;
+  void end_service() override { store_.end_service(); }
   void resume_serving() override { store_.resume_serving(); }
   void warn_clients(const cluster::Address& heir) override { store_.warn_clients(heir); }
   void stop_serving(const std::optional<cluster::Address>& successor) override {

@@ -2,6 +2,7 @@
 
 #include "runtime/archive/archive_hooks.hpp"
 #include "runtime/sizing.hpp"
+#include "store/commit/handover.hpp"
 #include "store/replica/replica.hpp"
 
 namespace strake::server {
@@ -14,16 +15,20 @@ constexpr auto time_to_leave_archive = std::chrono::milliseconds(300);
 MemberStore::MemberStore(const MemberResources& resources, AsMember how,
                          ServerHealth::Addition addition)
     : resources_(resources),
-      store_(resources.disk, fitted(resources.options.store), how),
-      server_health_(
-          std::make_shared<ServerHealth>(resources.folder, resources.disk, std::move(addition))) {
+      addition_(std::move(addition)),
+      store_(resources.disk, fitted(resources.options.store), how) {
   follow_archive();
   if (resources.options.archive_required) store_.tail().require_follower();
   const auto publish = [this](Forced forced) {
+    const MutexLock lock(publishing_);
     if (ServiceHost* const served = served_by_) served->on_forced(std::move(forced));
   };
-  threads_ = std::make_unique<StoreThreads>(store_, publish, *server_health_, resources.anchor,
+  threads_ = std::make_unique<StoreThreads>(store_, publish, new_health(), resources.anchor,
                                             resources.alarm);
+}
+
+std::shared_ptr<ServerHealth> MemberStore::new_health() const {
+  return std::make_shared<ServerHealth>(resources_.folder, resources_.disk, addition_);
 }
 
 void MemberStore::follow_archive() {
@@ -40,6 +45,7 @@ void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_ar
   has_chosen_ = true;
   const std::optional<ArchivePlace> archive = resources_.archive->place();
   lock.unlock();
+  const std::shared_ptr<ServerHealth> health = server_health();
   mark_left_archives(*resources_.archive, store_);
   resources_.archive->forget_earlier_paths();  // One that hangs would slow every takeover.
   if (archive) {
@@ -51,12 +57,12 @@ void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_ar
       }
     };
     archiving_.emplace(*archive, resources_.folder, store_,
-                       std::shared_ptr<ArchiveGate>(server_health_, &server_health_->archive()),
+                       std::shared_ptr<ArchiveGate>(health, &health->archive()),
                        ArchiverThread::Use::succeeding, report_loss);
     archiving_->limit_wait(time_to_leave_archive);
     if (archiving_->has_halted()) return;
     on_claimed({store_.replica().log().progress().term, store_.epochs().back().after});
-    mark_what_archive_lacks(server_health_->archive(), *archive, store_);
+    mark_what_archive_lacks(health->archive(), *archive, store_);
   }
   core::Settings settings =
       core_settings(resources_.folder.keys(), resources_.lineage, resources_.options.store);
@@ -65,14 +71,32 @@ void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_ar
   settings.old_leases_ended = true;
   service_ = std::make_unique<ServiceHost>(
       std::move(settings), pool_bytes(resources_.options.store), store_,
-      ServiceHost::Dependencies{resources_.workers, [this] { threads_->on_work(); },
-                                *server_health_, resources_.alarm, &primary_lease});
+      ServiceHost::Dependencies{resources_.workers, [this] { threads_->on_work(); }, *health,
+                                resources_.alarm, &primary_lease});
   served_by_ = service_.get();
   account_service_ = std::make_unique<AccountService>(
-      resources_.folder, store_, store_.accounts().value(), *service_, *server_health_,
-      ArchiveSteward(resources_.archive, archive, resources_.options.archive_required,
-                     *server_health_, std::move(on_archive_changed)),
+      resources_.folder, store_, store_.accounts().value(), *service_, *health,
+      ArchiveSteward(resources_.archive, archive, resources_.options.archive_required, *health,
+                     std::move(on_archive_changed)),
       resources_.alarm);
+}
+
+void MemberStore::withdraw_service() {
+  const MutexLock lock(publishing_);
+  served_by_ = nullptr;
+}
+
+void MemberStore::end_service() {
+  account_service_.reset();
+  leave_archive();
+  service_.reset();
+  store_.handover().cancel();
+  threads_->report_to(new_health());
+  {
+    const MutexLock lock(choosing_);
+    has_chosen_ = false;
+  }
+  follow_archive();
 }
 
 void MemberStore::stop() {

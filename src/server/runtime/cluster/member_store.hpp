@@ -21,7 +21,7 @@ struct MemberResources {
 };
 
 // One opening of a member's store, with its threads. It begins as a standby's, and may come to be
-// served, once.
+// served.
 class MemberStore {
  public:
   // Recovers. Throws as Store does.
@@ -31,11 +31,9 @@ class MemberStore {
   ~MemberStore() { stop(); }
 
   [[nodiscard]] Store& store() { return store_; }
-  [[nodiscard]] const std::shared_ptr<ServerHealth>& server_health() const {
-    return server_health_;
-  }
-  void wake_writer() { threads_->on_work(); }
-  void wake_indexer() { threads_->on_work(); }
+  // Each service has a new one.
+  [[nodiscard]] std::shared_ptr<ServerHealth> server_health() const { return threads_->health(); }
+  void wake_log() { threads_->on_work(); }
 
   // Learns which archive the log names. A standby keeps log for that.
   void follow_archive();
@@ -50,17 +48,24 @@ class MemberStore {
   // Has the archiver copy the last commits, and leave the archive to the next primary. It waits
   // only for a moment, and then leaves the archiver behind.
   void leave_archive() { archiving_.reset(); }
+  // From now on service() is null, and it hears of no more commits.
+  void withdraw_service();
+  // After that, destroys it, and leaves the store as a standby's.
+  void end_service();
   // Ends every thread that uses the store.
   void stop();
 
  private:
+  [[nodiscard]] std::shared_ptr<ServerHealth> new_health() const;
+
   const MemberResources& resources_;
+  const ServerHealth::Addition addition_;
   Store store_;
-  const std::shared_ptr<ServerHealth> server_health_;
   Mutex choosing_;
   bool has_chosen_ STRAKE_GUARDED_BY(choosing_) = false;  // The archive to serve with.
   std::optional<Archiving> archiving_;
   std::unique_ptr<ServiceHost> service_;
+  Mutex publishing_;
   std::atomic<ServiceHost*> served_by_ = nullptr;
   std::unique_ptr<StoreThreads> threads_;
   std::unique_ptr<AccountService> account_service_;

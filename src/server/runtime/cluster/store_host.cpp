@@ -145,6 +145,18 @@ void StoreHost::stop_serving(const std::optional<cluster::Address>& successor) {
   });
 }
 
+void StoreHost::end_service() {
+  in_turn([this] {
+    dismiss_clients();
+    {
+      const MutexLock lock(mutex_);  // Its holders use the service.
+      open_->withdraw_service();
+    }
+    opened()->end_service();
+    owner_.tell(&Member::on_service_ended);
+  });
+}
+
 void StoreHost::stop_admitting() {
   routing_.visit([](Routing::State& route) {
     route.host = nullptr;
@@ -206,7 +218,8 @@ void StoreHost::follow_archive() {
 ArchiveWritten StoreHost::written_archive() {
   const MutexLock lock(mutex_);
   if (service() == nullptr) return {};
-  ArchiveGate& gate = open_->server_health()->archive();
+  const auto server_health = open_->server_health();
+  ArchiveGate& gate = server_health->archive();
   return {gate.is_stuck() ? 0 : gate.reached(), open_->store().newest().commit(),
           mark_of(open_->store().accounts()).revision};
 }

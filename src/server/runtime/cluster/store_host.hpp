@@ -27,12 +27,12 @@ class StoreHost {
   // These are for the member's thread.
   void open(AsMember how);
   void close();
-  void wake_writer() { opened()->wake_writer(); }
-  void wake_indexer() { opened()->wake_indexer(); }
+  void wake_log() { opened()->wake_log(); }
   void start_serving(MemberStore::OnClaimed on_claimed);
   void resume_serving();
   void warn_clients(const cluster::Address& heir);
   void stop_serving(const std::optional<cluster::Address>& successor);
+  void end_service();
   // As in Links::Events. Only while it serves.
   [[nodiscard]] std::optional<protocol::Hello> challenge(
       std::span<const OldLogin> old_logins) const;

@@ -60,8 +60,8 @@ namespace strake::storage {
 // this disk, perhaps *marked* outside the log, and *indexed* once it is *durable*.
 //
 // A single server is a leader with no followers, and its groups are durable once they are marked.
-// A cluster's member begins by following a primary (replica/following.cpp), and can be promoted
-// once (replica/leading.cpp). To follow again, the store is reopened.
+// A cluster's member begins by following a primary (replica/following.cpp), and may be promoted
+// (replica/leading.cpp). It can follow again only if it is settled, or else once it is reopened.
 //
 // 1. Only durable groups are applied, so the pages, checkpoints and root never need undoing.
 // 2. Only groups that are not durable are cut, and the mark of `state` is lowered first.
@@ -108,6 +108,11 @@ class LogPipeline {
   // Appends the opening record, and gives the groups from the durable point on. Nothing if it has
   // groups yet to force, or no room.
   [[nodiscard]] std::optional<std::vector<Buffer>> lead(std::uint64_t epoch, Term term);
+  // Whether all that was admitted is durable and visible.
+  [[nodiscard]] bool is_settled() const;
+  // Goes back to following, if it is settled and has not halted. Nobody may admit or append any
+  // more, and the archive has stopped reading it.
+  [[nodiscard]] bool stop_leading();
   // Logs that nobody may serve this log. From now on index() gives nothing.
   void halt(const std::string& reason);
   // Empty if the primary is alone.

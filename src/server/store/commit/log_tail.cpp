@@ -189,6 +189,15 @@ void LogTail::release_through(const ReplayPoint& safe) {
   commit_ = safe.commit;
 }
 
+void LogTail::forget_follower() {
+  const MutexLock lock(mutex_);
+  knows_accounts_ = false;
+  left_behind_ |= std::exchange(skipped_, false);
+  next_ = held_.resume;
+  commit_ = held_.commit;
+  unfinished_.clear();
+}
+
 bool LogTail::left_behind() const {
   const MutexLock lock(mutex_);
   return left_behind_;

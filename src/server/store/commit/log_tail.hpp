@@ -66,6 +66,8 @@ class LogTail {
   // has got to. The first gives nothing if no log is kept.
   [[nodiscard]] std::optional<ReplayPoint> safe_point() const;
   void release_through(const ReplayPoint& safe);
+  // The follower has gone. The next begins with the last excerpt that this one was given.
+  void forget_follower();
   // For maintenance: how much of what is `cleaned` a checkpoint may let go.
   [[nodiscard]] ReplayPoint releasable(const ReplayPoint& cleaned, bool scarce);
   [[nodiscard]] std::uint64_t held_bytes() const;

@@ -19,7 +19,7 @@ std::optional<std::vector<Buffer>> LogPipeline::lead(std::uint64_t epoch, Term t
   LogWriter& writer = parts_.writer;
   const MutexLock admitting(parts_.space.admitting);
   const MutexLock lock(mutex_);
-  check(!leads_, "a store leads once at most");
+  check(!leads_, "a store leads in one term at a time");
   std::vector<LogRecord> records;
   records.emplace_back(EpochRecord{last().epochs, {epoch, last().commit}});
   records.emplace_back(TermRecord{term, parts_.identity.history, halted_});
@@ -41,6 +41,25 @@ std::optional<std::vector<Buffer>> LogPipeline::lead(std::uint64_t epoch, Term t
     if (pending.group.begin.address >= durable_.address) groups.push_back(pending.group.bytes);
   }
   return groups;
+}
+
+bool LogPipeline::is_settled() const {
+  const MutexLock lock(mutex_);
+  // A record's room is reserved until it has been forced.
+  return !writing_ && parts_.writer.reserved() == 0 && visible_ == last().end;
+}
+
+bool LogPipeline::stop_leading() {
+  if (!is_settled() || !halted_.empty()) return false;
+  parts_.tail.forget_follower();
+  const MutexLock lock(mutex_);
+  check(leads_, "only a primary stops leading");
+  leads_ = opened_ = mark_every_force_ = false;
+  durable_if_forced_ = durable_.address;
+  durable_if_marked_ = opening_end_ = 0;
+  credits_.reset();
+  wanted_.clear();
+  return true;
 }
 
 void LogPipeline::halt(const std::string& reason) {
