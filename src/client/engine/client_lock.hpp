@@ -22,6 +22,8 @@ class STRAKE_THREAD_SAFETY(scoped_lockable) ClientLock : public std::unique_lock
   ClientLock(std::mutex& mutex, std::defer_lock_t defer)
       STRAKE_THREAD_SAFETY(locks_excluded(client_mutex))
       : unique_lock(mutex, defer) {}
+  ClientLock(std::mutex& mutex, std::adopt_lock_t adopt) STRAKE_REQUIRES(client_mutex)
+      : unique_lock(mutex, adopt) {}
   ClientLock(const ClientLock&) = delete;
   ClientLock& operator=(const ClientLock&) = delete;
   ~ClientLock() STRAKE_THREAD_SAFETY(release_capability()) = default;

@@ -42,6 +42,57 @@ class ClusterRevisions : public ClusterStage {
   std::vector<ObjectId> parts;
 };
 
+TEST_F(ClusterRevisions, AViewOfOneReadsOnAfterASwitchoverAndATakeover) {
+  Actor& reader = client();
+  View view = reader.db.begin_view(Revision{"B"});
+  View present = reader.db.begin_view();
+  ASSERT_TRUE(get(present, parts[0]) == all('c'));
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    if (i == 50) switch_to(b);
+    if (i == 100) b.stop(Crash::power_loss);  // The next read is lost on its way.
+    ASSERT_TRUE(get(view, parts[i]) == all('b')) << i;
+  }
+  EXPECT_EQ(reader.db.counters().sessions, 3);
+  EXPECT_THROW(std::ignore = get(present, parts.back()), Unavailable);
+}
+
+TEST_F(ClusterRevisions, AScanAndAComparisonOfThemGoOnThroughATakeover) {
+  const FileId file = user.db.view([](View& view) { return view.file("parts").value(); });
+  View view = client().db.begin_view(Revision{"C"});
+  std::size_t scanned = 0;
+  for (const auto& object : view.scan(file)) {
+    if (++scanned == 1) a.stop(Crash::power_loss);
+    ASSERT_TRUE(text_of(object.bytes) == all('c'));
+  }
+  EXPECT_EQ(scanned, parts.size());
+
+  a.start();
+  expect_recovery();
+  auto changes = view.changes(Revision{"B"});
+  cluster.primary()->stop(Crash::power_loss);
+  std::size_t changed = 0;
+  for ([[maybe_unused]] const Difference& change : changes) ++changed;
+  EXPECT_EQ(changed, parts.size());
+}
+
+TEST_F(ClusterRevisions, AViewOfOneThatIsDroppedAndMadeAgainDuringAFailoverExpires) {
+  View view = client().db.begin_view(Revision{"B"});
+  ASSERT_TRUE(get(view, parts[0]) == all('b'));
+  switch_to(b);
+  user.db.drop_revision({"B"});
+  user.db.create_revision("B");
+  EXPECT_THROW(std::ignore = get(view, parts.back()), SnapshotExpired);
+}
+
+TEST_F(ClusterRevisions, AViewOfOneFailsForGoodOnceNobodyHasServedForItsTimeout) {
+  View view = client().db.begin_view(Revision{"B"});
+  stop_all();
+  EXPECT_THROW(std::ignore = get(view, parts[0]), Unavailable);
+  const Duration failed = scheduler.now();
+  EXPECT_THROW(std::ignore = get(view, parts[0]), Unavailable);
+  EXPECT_EQ(scheduler.now(), failed);
+}
+
 TEST_F(ClusterRevisions, AJoinerHasThoseMadeBeforeAndDuringItsCopy) {
   user.db.create_revision("dropped");
   c.stop(Crash::power_loss);

@@ -87,10 +87,11 @@ Client::Current* Participant::current() {
   return client_.current_ && client_.counters_.sessions == session_ ? &*client_.current_ : nullptr;
 }
 
-void Participant::raise_failure() const {
+void Participant::raise_failure() {
+  client_mutex.assume_held();
+  if (footprint_.failure && may_rejoin()) rejoin();
   failure_raised_ = footprint_.failure.has_value();
   if (!footprint_.failure) return;
-  client_mutex.assume_held();
   // Its session ended before the connection knew why.
   if (client_.went_back_ && footprint_.failure->cause == protocol::Cause::unavailable) {
     client_.raise_if_barred();
@@ -171,24 +172,35 @@ std::uint32_t Participant::join(const Revision& revision) {
       ask(protocol::RevisionRequest(protocol::JoinRevision{footprint_.key, revision}));
   const auto [commit, id] = expect<protocol::Joined>(await(lock, *call));
   footprint_.snapshot = commit;
+  lasting_ = std::make_unique<Lasting>(Lasting{{revision.name, id}, client_.counters_.restores});
   return id;
 }
 
 protocol::Differences Participant::compare(Participant& from, protocol::Compare request) {
   Lock lock(client_.mutex_);
-  raise_failure();
-  from.raise_failure();
   request.from = from.footprint_.key;
   request.to = footprint_.key;
-  const auto call = ask(protocol::RevisionRequest(request));
-  // A refusal does not say which has expired, so the caller decides whether this one has failed.
-  protocol::Reply& reply = from.await(lock, *call);
-  raise_failure();
-  return std::move(expect<protocol::Differences>(reply));
+  for (;;) {
+    do {
+      raise_failure();
+      from.raise_failure();  // This one's session may end again while it waits.
+    } while (footprint_.failure);
+    const auto call = client_.ask(protocol::RevisionRequest(request), &footprint_);
+    const bool came = from.answered(lock, *call);
+    if (call->lost && may_rejoin() && from.may_rejoin()) continue;
+    // A refusal does not say which has expired, so the caller decides whether this one has failed.
+    protocol::Reply& reply = from.take_reply(lock, *call, came);
+    raise_failure();
+    return std::move(expect<protocol::Differences>(reply));
+  }
 }
 
 std::shared_ptr<Call> Participant::ask(protocol::Request request) {
-  return client_.ask(std::move(request), &footprint_);
+  if (!lasting_) return client_.ask(std::move(request), &footprint_);
+  auto call = client_.ask(request, &footprint_);
+  std::erase_if(lasting_->asked, [](const auto& earlier) { return earlier.first.expired(); });
+  lasting_->asked.emplace_back(call, std::move(request));
+  return call;
 }
 
 bool Participant::answered(Lock& lock, Call& call) {
@@ -213,8 +225,15 @@ void Participant::fail_unanswered() {
 }
 
 protocol::Reply& Participant::await(Lock& lock, Call& call) {
+  bool came = answered(lock, call);
+  while (!came && ask_again(call)) came = answered(lock, call);
+  return take_reply(lock, call, came);
+}
+
+protocol::Reply& Participant::take_reply(Lock& lock, Call& call, bool came) {
   // An interrupted caller drops its result, so the transaction fails even if the reply came.
-  if (!answered(lock, call) || client_.link_->interrupted()) {
+  if (!came || client_.link_->interrupted()) {
+    lasting_.reset();
     fail_unanswered();
   } else if (const auto* failure = std::get_if<protocol::Failure>(&*call.reply)) {
     if (fails_transaction(failure->cause)) footprint_.fail(*failure);

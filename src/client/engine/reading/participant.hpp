@@ -41,7 +41,7 @@ class Participant {
   // For views. share() anchors it, and join() anchors one that has read nothing at another's state.
   [[nodiscard]] protocol::SnapshotName share();
   void join(const protocol::SnapshotName& name);
-  // Likewise at a revision, whose id it returns. Throws NotFound.
+  // Likewise at a revision, whose id it returns. Throws NotFound. Such a view outlasts its session.
   std::uint32_t join(const Revision& revision);
   // What differs between two views of one connection. This one is `request.to`, and
   // `from` has been anchored.
@@ -55,7 +55,8 @@ class Participant {
   [[nodiscard]] Footprint& footprint() { return footprint_; }
   // The session that it belongs to, unless that has ended.
   [[nodiscard]] Client::Current* current() STRAKE_REQUIRES(client_mutex);
-  void raise_failure() const;
+  // A view of a revision whose session has ended first waits for another, without the lock.
+  void raise_failure();
   // A state in which all that it has read is current. It must not have failed.
   [[nodiscard]] ClaimedObjects::State state() const STRAKE_REQUIRES(client_mutex);
   // Makes the transaction known to the server, if it is not yet. It must not have failed.
@@ -79,6 +80,19 @@ class Participant {
   }
 
  private:
+  // What a view of a revision needs to read on in another session.
+  struct Lasting {
+    Revision revision;
+    std::uint64_t restores = 0;
+    std::vector<std::pair<std::weak_ptr<Call>, protocol::Request>> asked;  // And still held.
+  };
+
+  [[nodiscard]] bool may_rejoin() STRAKE_REQUIRES(client_mutex);
+  void rejoin() STRAKE_REQUIRES(client_mutex);
+  void rejoin(Lock& lock) STRAKE_REQUIRES(client_mutex);
+  // If the call was lost with a session, asks again in the next. Says whether it did.
+  [[nodiscard]] bool ask_again(Call& call) STRAKE_REQUIRES(client_mutex);
+  protocol::Reply& take_reply(Lock& lock, Call& call, bool came) STRAKE_REQUIRES(client_mutex);
   void fetch_withheld(Lock& lock, Call& call) STRAKE_REQUIRES(client_mutex);
 
   Client& client_;
@@ -88,9 +102,10 @@ class Participant {
   bool attached_ = false;
   bool shared_ = false;
   bool timed_out_ = false;
-  mutable bool failure_raised_ = false;
+  bool failure_raised_ = false;
   std::vector<protocol::Key> outer_;  // As the server was last told.
   Reword reword_ = std::identity();
+  std::unique_ptr<Lasting> lasting_;
   WaitRecord waits_;
   Footprint footprint_;
 };
