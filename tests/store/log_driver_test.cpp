@@ -29,12 +29,13 @@ struct DrivenLog : LogDriver::Host {
   void publish(Forced forced) override { published = forced.state.commit(); }
 
   void append() {
-    ASSERT_EQ(rig.try_append(Rig::put(object_id(1, ++appended), std::string(9000, 'x'))),
+    ASSERT_EQ(rig.try_append(Rig::put(object_id(1, ++appended % 4), std::string(9000, 'x'))),
               Admission::granted);
     driver.on_work();
   }
   void run() {
-    while (driver.step() <= time) {
+    for (Time due = time; due <= time;) {
+      due = driver.step();
     }
   }
 
@@ -50,10 +51,16 @@ struct DrivenLog : LogDriver::Host {
 bool is_log_write(const Operation& operation) { return operation.kind == Operation::Kind::write; }
 bool is_mark(const Operation& operation) { return operation.kind == Operation::Kind::force_folder; }
 
+// Makes the disk slow enough for forces to overlap marks.
+void take_time(DrivenLog& log, const Operation& operation) {
+  if (is_log_write(operation) || operation.kind == Operation::Kind::rename) log.time += 1ms;
+}
+
 TEST(LogDriver, ForcesTheNextGroupDuringAMarkAndPublishesEachAfterItsOwn) {
   DrivenLog log;
   std::vector<std::string> seen;
   log.rig.disk.before = [&](const Operation& operation) {
+    take_time(log, operation);
     if (is_log_write(operation)) seen.push_back(fmt::format("force, {} out", log.published));
     if (!is_mark(operation)) return false;
     seen.push_back(fmt::format("mark, {} out", log.published));
@@ -94,27 +101,45 @@ TEST(LogDriver, KeepsOneForceInFlightAndWakesNobodyMeanwhile) {
 TEST(LogDriver, TimesAForceToEndWithASlowerMark) {
   DrivenLog log;
   bool probes = false;
-  const auto take_time = [&](const Operation& operation) {
-    if (is_log_write(operation)) log.time += 300us;
+  const auto slow_marks = [&](const Operation& operation) {
+    if (is_log_write(operation)) log.time += 1500us;
     if (!is_mark(operation)) return false;
     if (std::exchange(probes, false)) {
       log.append();
       const Duration delay = log.driver.step() - log.time;
-      EXPECT_GT(delay, 650us);
-      EXPECT_LE(delay, 700us);
+      EXPECT_GT(delay, 3ms);
+      EXPECT_LE(delay, 3500us);
     }
-    log.time += 1ms;
+    log.time += 5ms;
     return false;
   };
-  for (int group = 0; group <= 20; ++group) {
+  for (int group = 0; group <= 150; ++group) {
     log.rig.disk.before = nullptr;
     log.rig.settle();
-    log.rig.disk.before = take_time;
-    probes = group == 20;
+    log.rig.disk.before = slow_marks;
+    probes = group == 150;
     log.append();
     log.run();
   }
-  EXPECT_EQ(log.published, 22);
+  EXPECT_EQ(log.published, 152);
+}
+
+TEST(LogDriver, OnAQuickDiskTheNextGroupWaitsForTheMark) {
+  DrivenLog log;
+  log.append();
+  log.run();
+  log.rig.disk.before = [&](const Operation& operation) {
+    if (is_mark(operation) && log.appended == 2) {
+      const int wakings = log.wakings;
+      log.append();
+      EXPECT_EQ(log.wakings, wakings);
+      EXPECT_EQ(log.driver.step(), never);
+    }
+    return false;
+  };
+  log.append();
+  log.run();
+  EXPECT_EQ(log.published, 3);
 }
 
 // Cuts the power at each operation of some overlapping groups.
@@ -137,6 +162,7 @@ TEST(LogDriver, NoPowerCutLosesOrHidesTheLossOfWhatWasPublished) {
       EXPECT_THROW(Store(*emptied, log.rig.options, 999), Corrupt) << seed;
     };
     log.rig.disk.before = [&](const Operation& operation) {
+      take_time(log, operation);
       cut_a_clone();
       const bool marks = is_mark(operation) || operation.kind == Operation::Kind::rename;
       if (marks && log.appended < 4 && log.appended == log.published + 1 &&

@@ -4,6 +4,13 @@
 #include "store/commit/log_pipeline.hpp"
 
 namespace strake {
+namespace {
+
+// Forcing during a mark saves a commit half of the shorter of the two, and may double the number of
+// groups. On a quicker disk that costs a twentieth of the server's CPU, for nothing (journal/155).
+constexpr Duration worth_overlapping = std::chrono::milliseconds(1);
+
+}  // namespace
 
 void LogDriver::on_work() {
   const Time now = host_.now();
@@ -59,6 +66,7 @@ Time LogDriver::next_force(Time now) const {
   }
   const Time due = std::max(pace_.next_force(), store_.handover().next_group(now));
   if (!being_marked_) return due;
+  if (std::min(usual_force_.get(), usual_mark_.get()) < worth_overlapping) return never;
   // It should end as that mark does. Any sooner, it would only leave later commits out.
   if (unmarked_) return never;
   const Duration lead = usual_mark_.get() - usual_force_.get();

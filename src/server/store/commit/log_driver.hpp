@@ -11,7 +11,8 @@ namespace strake {
 // A group passes three stages: it is forced, marked and indexed. Each stage has one thread at a
 // time, so only one force of the log is ever in flight. The host lends two threads, or one, which
 // may wait for the disk. A thread takes the last stage that has work, so it usually carries one
-// group all the way, while the other forces the next. After any call throws, stop the server.
+// group all the way, while the other forces the next: on a slow disk during its mark, and
+// otherwise during its indexing. After any call throws, stop the server.
 class LogDriver {
  public:
   class Host {
