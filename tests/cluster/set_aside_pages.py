@@ -96,6 +96,19 @@ def test_while_that_standby_is_paused():
     expect_it_to_outlast(lambda standby: standby.frozen())
 
 
+def test_a_lapsed_lease_is_no_reason_for_a_switchover():
+    cluster, absent, _ = readable_only_on_a_standby()
+    primary = cluster.primary()
+    [last] = (one for one in cluster.others(primary) if one is not absent)
+    absent.stop()
+    cluster.await_status(lambda status: len(status["in_sync"]) == 2)
+    with last.frozen():
+        cluster.await_status(lambda status: not status["primary"])
+        refusal = cli("cluster", "dissolve", primary.folder)
+    assert refusal.returncode == UNAVAILABLE, refusal.stderr
+    assert "neither standby follows it" in refusal.stderr
+
+
 def test_while_that_standby_reboots():
     expect_it_to_outlast(stopped)
 

@@ -303,6 +303,21 @@ TEST_F(FaultyArchive, BC1ASlowBadSectorIsLeftAloneUntilABackupHasFinished) {
   EXPECT_THAT(restore({}, faults.wrapper()), reaches(last));
 }
 
+TEST_F(FaultyArchive, NoCommitWaitsForASurvey) {
+  write(noise(2 << 20));
+  ASSERT_TRUE(caught_up());
+  const fs::path earlier = newest_file_in(history_folder());
+  ASSERT_NO_FATAL_FAILURE(fail_a_backup());  // It begins a file, and the earlier is still needed.
+  ASSERT_TRUE(eventually([&] { return newest_file_in(history_folder()) != earlier; }));
+  for (const char* fault : {"held-sector", "sector-unread", "bad-sector"}) faults.turn_on(fault);
+  fs::resize_file(earlier, fs::file_size(earlier) + 1);  // So a survey has to read it.
+  ASSERT_TRUE(eventually([&] { return !faults.is_on("sector-unread"); }));
+
+  write("while the survey waits");
+  EXPECT_TRUE(caught_up());
+  faults.turn_off("held-sector");
+}
+
 TEST_F(FaultyArchive, BF4ASlowReadErrorThatHasPassedIsNoLongerReported) {
   write(noise(2 << 20));
   ASSERT_TRUE(caught_up());

@@ -113,15 +113,15 @@ TEST(LogDriver, TimesAForceToEndWithASlowerMark) {
     log.time += 5ms;
     return false;
   };
-  for (int group = 0; group <= 150; ++group) {
+  for (int group = 0; group <= 300; ++group) {
     log.rig.disk.before = nullptr;
     log.rig.settle();
     log.rig.disk.before = slow_marks;
-    probes = group == 150;
+    probes = group == 300;
     log.append();
     log.run();
   }
-  EXPECT_EQ(log.published, 152);
+  EXPECT_EQ(log.published, 302);
 }
 
 TEST(LogDriver, OnAQuickDiskTheNextGroupWaitsForTheMark) {

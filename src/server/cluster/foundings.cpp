@@ -77,8 +77,9 @@ void Foundings::advance(const Report& self, Time now) {
   const bool founded = parts_.has_read_register() && std::exchange(proposal_, {});
   if (founded || self.needs_no_operator() ||
       (self.trusted && !parts_.others(now, &Report::needs_no_operator).empty())) {
-    vouched_ = false;
+    vouched_ = founds_alone_ = false;
   }
+  if (has_lost_first_etcd(self, now)) vouched_ = founds_alone_ = true;
 
   if (parts_.has_read_register()) failures_ = 0;
   const std::optional<Proposal> wanted = called_for(self, now);
@@ -129,6 +130,17 @@ bool Foundings::cannot_go_on(const Reports& all, Time now) {
   return now >= *stalled_since_ + patience;
 }
 
+// While a cluster grows, its etcd has two voters, and the loss of either ends it. Then no joiner
+// can come into sync. A first member that still serves has never shared a commit or lost one, so it
+// needs no operator's word to begin again.
+bool Foundings::has_lost_first_etcd(const Report& self, Time now) {
+  const bool is_lost = self.serving && !self.register_works && parts_.alone() &&
+                       parts_.membership.stage == Stage::alone &&
+                       !parts_.others(now, &Report::hears_you).empty();
+  first_etcd_lost_ = is_lost ? first_etcd_lost_.value_or(now) : std::optional<Time>();
+  return is_lost && now >= *first_etcd_lost_ + 2 * parts_.settings.founding_patience;
+}
+
 std::optional<Proposal> Foundings::called_for(const Report& self, Time now) {
   const auto possible = [&](const Proposal& proposal) {
     const Reports reports = reports_of(proposal.invited, self);
@@ -140,7 +152,8 @@ std::optional<Proposal> Foundings::called_for(const Report& self, Time now) {
   if (!vouched_) return std::nullopt;
 
   const auto vouched = [&](const Report& it) {
-    return it.vouched && it.hears_you && knows_its_log(&it) && !does_without(self, it);
+    return !founds_alone_ && it.vouched && it.hears_you && knows_its_log(&it) &&
+           !does_without(self, it);
   };
   const Proposal of_some{parts_.name(), with_self(parts_.others(now, vouched)), true};
   return possible(of_some) ? std::optional(of_some) : std::nullopt;

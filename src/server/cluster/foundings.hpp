@@ -31,12 +31,16 @@ class Foundings {
   [[nodiscard]] bool vouched() const { return vouched_; }
   [[nodiscard]] const std::optional<Proposal>& proposal() const { return proposal_; }
 
+  // Whether a first member is replacing its etcd. It counts no joiner meanwhile.
+  [[nodiscard]] bool founds_alone() const { return founds_alone_; }
+
  private:
   using Reports = std::vector<const Report*>;
 
   [[nodiscard]] Reports reports_of(const Names& names, const Report& self) const;
   [[nodiscard]] Names with_self(Names others) const;
   [[nodiscard]] bool cannot_go_on(const Reports& all, Time now);
+  [[nodiscard]] bool has_lost_first_etcd(const Report& self, Time now);
   // Whom a founding would have to invite just now, and whether that rests on an operator's word.
   [[nodiscard]] std::optional<Proposal> called_for(const Report& self, Time now);
   [[nodiscard]] bool is_alive(const Proposal& proposal, const std::optional<Proposal>& wanted,
@@ -52,6 +56,8 @@ class Foundings {
   Election& election_;
   const Forget forget_;
   bool vouched_ = false;
+  std::optional<Time> first_etcd_lost_;
+  bool founds_alone_ = false;
   std::optional<Time> stalled_since_;
   std::optional<Proposal> proposal_;  // Of `parts_.founding`, until its register has been read.
   std::uint64_t failures_ = 0;

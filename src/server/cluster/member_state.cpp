@@ -457,7 +457,7 @@ void Member::State::on_report(const Name& from, const Report& report, Time now) 
       parts.has_read_register() && theirs.version.founding <= parts.founding.number;
   if (theirs.version > own.version && !same_register) set_members(theirs.members, theirs.version);
   // A primary counts a joiner only as it adds that to the in-sync set.
-  const bool counts = !leadership && !report.awaits_first_copy();
+  const bool counts = !leadership && !foundings.founds_alone() && !report.awaits_first_copy();
   if (parts.is_member(from)) {
     if (own.stage == Stage::alone && counts) own.stage = Stage::first;
     if (theirs.stage == Stage::formed) own.stage = Stage::formed;

@@ -330,6 +330,18 @@ TEST_F(FirstCopy, LD8LeavesTheFirstMemberAloneUntilItsJoinerIsInSync) {
   expect_the_cluster_to_form();
 }
 
+TEST_F(FirstCopy, IsFollowedUnaidedByANewEtcdIfOneOfTheFirstTwoVotersDies) {
+  heal();
+  ASSERT_TRUE(soon([&] { return b.process().report().seated; }, 20s));
+  a.process().crash_voter();
+  write(q, "2");
+  ASSERT_EQ(in_sync().size(), 1U);
+  const std::uint64_t first = founding();
+  expect_the_cluster_to_form();
+  EXPECT_EQ(founding(), first + 1);
+  EXPECT_EQ(truth(q), "2");
+}
+
 TEST_F(FirstCopy, IsNotWaitedForByAFirstMemberThatRestarts) {
   restart(a);
   pass(1s);
