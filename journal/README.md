@@ -165,5 +165,9 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 127 [Where the time goes](127-where-the-time-goes.md)
 - 131 [As few workers awake as the load needs](131-few-workers-awake.md)
 - 132 [GnuTLS for the server's end](132-gnutls-in-the-server.md)
+- 155 [One log pipeline, and forcing during a mark](155-one-log-pipeline.md)
+- 156 [Stalls stay small](156-stalls-stay-small.md)
+- 157 [A view of a revision outlasts a failover](157-a-view-outlasts-a-failover.md)
+- 158 [An etcd that never rejoins, and a lease that lapses](158-the-first-etcd.md)
 - 165 [A copy from before a restore, at a member's address](165-a-copy-from-before-a-restore.md)
 - 166 [A member with a copy of the archive](166-a-copy-of-the-archive.md)

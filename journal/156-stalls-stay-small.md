@@ -1,0 +1,67 @@
+# Stalls stay small
+
+Five ways in which a cluster or an archive made a short stall long: QG2 and QS1 to QS4.
+
+## QG2: the survey
+
+Once a second the archiver listed and checked every file, between a commit's write and its acknowledgement. The survey now
+has a thread, rests ten times as long as it took, and tells the gate itself. It still runs in line at a single server's start, after a
+failure and after a gap. No commit is being held then, and health could be untrue without it. A backup waits for a survey that began after it.
+
+The survey can now meet a file that the writer has just begun, and took that for a stranger's. Throwing such surveys away would starve them on a slow
+mount, so the survey waits for the write under way and asks again.
+
+| Files | The seventh longest save in 10 s, ms: 0.4.0 | Now, on a busy disk |
+|---|---|---|
+| 7 | | 11 |
+| 9,000 | 20 | 9 |
+| 90,000 | 120 | 26 |
+
+A commit that waits for room still asks again each millisecond. That happens only while commits are throttled, and the throttle is a rate, so most such waits end by the clock.
+
+## QS1: the archive at a takeover
+
+The successor copied the newest file, read all of the copy, and zero-filled a tail.
+
+| Option | Outcome |
+|---|---|
+| Smaller files | At peak a file of 16 MiB would be begun three times a second, each with five forces on the commits' path |
+| Do the work during the wait for the lease | That has 0.55 s, and the work takes 7 s at 110 MB/s |
+| Let commits go on without the archive | A weaker promise |
+| Leave the file, and begin a new one | Built |
+
+The successor mends the file from the tail, reads only what lies past the forced point, and writes that file's size into the next header, with a flag.
+The tail is read only as far as its chain goes, and a primary that leaves keeps it for the next. After a founding or any failure, the old way runs.
+
+A frozen predecessor may still append to the file that was left. My first version let readers take whatever was sound there, since only durable groups reach a
+file. The test that freezes a primary at each step showed a restore refusing the archive: its woken primary writes a commit that the successor lacks. A real one
+could not, except after `force`. Readers now stop at the size in the header, so that argument is not needed.
+
+| A file of 200 MB, at 110 MB/s; three events each | Switchover, s | Kill, s | The archive fell behind |
+|---|---|---|---|
+| 0.4.0 | 0.81-0.82 | 1.75 | Each time |
+| Now, with QS4's change too | 0.03-0.06 | 1.16-1.20 | Never |
+
+A kill still pays 0.15 s for a new tail. A takeover also lists the folder about four times, which would show at 90,000 files.
+
+## QS2: dropping a standby
+
+Where each disk stalls now and then, each member is often the last. The primary now times itself too, and keeps each member's long waits with a half-life of 2 s.
+A standby is slow only if its own are over twice the other two's together. In the simulator, with a quarter of all forces stalling for 25 ms, nobody is dropped in 30 s.
+
+## QS3: the gap between forces
+
+The gap shrank by an eighth each quarter second, so 8 ms took 6 s to go. It now ends after half a second of calm. If the stalls come straight back,
+the disk is rationed: the gap returns, and shrinks as before. That costs such a disk one more stalled quarter second. In the unit test, the gap is gone
+within 0.9 s of spells of 1, 4 and 30 s.
+
+## QS4: following at once
+
+A store could lead once, because undoing what a primary has admitted is hard: room, promises to revisions, and limits of pages. But a switchover
+drains first. If all that was admitted is durable and visible, there is nothing to undo. So the old primary ends only its service and its archiver, keeps the
+successor's first message meanwhile, and answers it. It waits 40 ms at most for the log to settle, and is dropped if its service takes longer than that to end. A deposed
+or sick primary still recovers.
+
+My first plan followed at once and ended the service behind. But the old archiver's last pass could then read the successor's groups, and label them with the old epoch.
+
+In the simulator six switchovers in a row drop nobody and reopen no store.
