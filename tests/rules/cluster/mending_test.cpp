@@ -418,21 +418,36 @@ TEST_F(Copies, OneGoesOnThroughAFailover) {
   heal();
 }
 
-TEST_F(P7, ACopyThatEndsWithItsPrimarysTermIsNextTakenFromAStandby) {
-  c.stop(Crash::kill);
-  c.empty_disk();
-  intercept<cluster::Copy>(
-      b, c, [&](const auto& /*copy*/) { return term() == 1 ? Fate::lose : Fate::pass; });
-  intercept<cluster::Copy>(a, c, [&](const cluster::Copy& copy) {
-    return term() == 1 && copy.number >= 2 ? Fate::lose : Fate::pass;
-  });
-  c.start();
-  ASSERT_TRUE(soon([&] { return copies(c) == 1; }, 10s));
+class CopyFromThePrimary : public P7 {
+ protected:
+  // It is stuck for as long as the term lasts.
+  void SetUp() override {
+    c.stop(Crash::kill);
+    c.empty_disk();
+    intercept<cluster::Copy>(
+        b, c, [&](const auto& /*copy*/) { return term() == 1 ? Fate::lose : Fate::pass; });
+    intercept<cluster::Copy>(a, c, [&](const cluster::Copy& copy) {
+      return term() == 1 && copy.number >= 2 ? Fate::lose : Fate::pass;
+    });
+    c.start();
+    ASSERT_TRUE(soon([&] { return copies(c) == 1; }, 10s));
+  }
+};
+
+TEST_F(CopyFromThePrimary, ThatEndsWithItsTermIsNextTakenFromAStandby) {
   const auto from_b = notes(c, "database from b");
-  ASSERT_EQ(a.switch_over("b"), std::nullopt);
+  restart(a);
   EXPECT_TRUE(soon([&] { return cluster.whole(); }, 10s));
+  EXPECT_TRUE(serves(b));
   EXPECT_EQ(copies(c), 2);
   EXPECT_EQ(notes(c, "database from b"), from_b);
+}
+
+TEST_F(CopyFromThePrimary, GoesOnThroughASwitchover) {
+  ASSERT_EQ(a.switch_over("b"), std::nullopt);
+  EXPECT_TRUE(soon([&] { return cluster.whole(); }, 10s));
+  EXPECT_EQ(copies(c), 1);
+  EXPECT_TRUE(cluster.converges(10s));
 }
 
 TEST_F(P7, TwoMembersThatAreSlowToRecoverDoNotUnseatEachOtherForEver) {
