@@ -74,8 +74,8 @@ TEST(LivePages, AViewThatIsALittleBehindAHotPageBuildsNothing) {
   }
 }
 
-TEST(LivePages, WhatHasChangedIsKnownAfterManyCommitsAndAFold) {
-  Rig rig(1, with_memory(64 << 20));
+TEST(LivePages, WhatHasChangedIsKnownAfterManyCommits) {
+  Rig rig(1, {});  // Nothing is folded.
   rig.commit(Rig::put(object_id(1, 9), "before"));
   const CommitNumber since = rig.acknowledged();
   for (Serial i = 0; i < 1000; ++i) {
@@ -85,9 +85,8 @@ TEST(LivePages, WhatHasChangedIsKnownAfterManyCommitsAndAFold) {
   ObjectSet expected(7);
   expected.add({0, 2});
   EXPECT_EQ(rig.store->changed_since(1, since, rig.store->newest()), expected);
-  rig.idle();
-  ASSERT_EQ(rig.store->folded_through(), rig.acknowledged());
-  EXPECT_EQ(rig.store->changed_since(1, since, rig.store->newest()), expected);
+  EXPECT_EQ(rig.store->changed_since(1, since + 501, rig.store->newest()),
+            expected.without(ObjectSet(7)));
 }
 
 // Every kind of record, in runs that are long enough for lists to grow and images to be replaced.

@@ -7,44 +7,53 @@
 
 namespace strake {
 
-void PageView::last_edits(Indexes& indexes) const {
-  // Most pages have serials that are close together, and those need no sorting.
-  constexpr Serial window = 64;
-  const auto [least, most] = std::ranges::minmax(std::span(serials_, length_));
-  if (most - least < window) {
-    std::array<std::uint16_t, window> last;  // NOLINT(*-member-init): `edited` says which are set.
-    std::uint64_t edited = 0;
-    for (std::uint16_t index = 0; index < length_; ++index) {
-      last[serials_[index] - least] = index;
-      edited |= std::uint64_t{1} << (serials_[index] - least);
-    }
-    for (; edited != 0; edited &= edited - 1) indexes.push_back(last[std::countr_zero(edited)]);
-    return;
-  }
-  for (std::size_t index = 0; index < length_; ++index) {
-    indexes.push_back(std::uint64_t{serials_[index]} << 32 | index);
-  }
-  std::ranges::sort(indexes);
-  auto kept = indexes.begin();
-  for (auto next = indexes.begin(); next != indexes.end(); ++next) {
-    const bool last = next + 1 == indexes.end() || next[1] >> 32 != *next >> 32;
-    if (last) *kept++ = static_cast<std::uint32_t>(*next);
-  }
-  indexes.erase(kept, indexes.end());
-}
-
+// Most serials of a page are close together. A table finds their last edits with no sorting and no
+// branch that is hard to predict.
 void PageView::last_edits_in(const ObjectSet& serials, Indexes& indexes) const {
-  last_edits(indexes);
-  auto kept = indexes.begin();
-  auto next = indexes.begin();
-  for (const auto [first, last] : serials.ranges()) {
-    for (; next != indexes.end() && serials_[*next] <= last; ++next) {
-      if (serials_[*next] < first) continue;
-      warm_one(edits_[*next]);
-      *kept++ = *next;
-    }
+  constexpr Serial window = 64;
+  const std::span all(serials_, length_);
+  const Serial lowest = serials.ranges().front().first;
+  const Serial highest = serials.ranges().back().last;
+  Serial nearest = std::numeric_limits<Serial>::max();  // Lower serials wrap around, and are far.
+  for (const Serial serial : all) nearest = std::min(nearest, serial - lowest);
+  if (nearest > highest - lowest) return;
+
+  const Serial least = lowest + nearest;
+  const Serial reach = highest - least;
+  std::array<std::uint16_t, window + 1>
+      last;  // NOLINT(*-member-init): `edited` says which are set.
+  std::uint64_t edited = 0;
+  unsigned beyond = 0;
+  for (std::uint16_t index = 0; index < length_; ++index) {
+    const Serial distance = all[index] - least;
+    const unsigned wanted = distance <= reach ? 1 : 0;
+    const unsigned near = distance < window ? wanted : 0;
+    last[std::min(distance, window)] = index;
+    edited |= std::uint64_t{near} << distance % window;
+    beyond |= wanted - near;
   }
-  indexes.erase(kept, indexes.end());
+
+  auto range = serials.ranges().begin();
+  const auto offer = [&](std::uint16_t index) {
+    while (range->last < all[index]) ++range;
+    if (all[index] < range->first) return;
+    warm_one(edits_[index]);
+    indexes.push_back(index);
+  };
+  for (; edited != 0; edited &= edited - 1) offer(last[std::countr_zero(edited)]);
+  if (beyond == 0) return;
+
+  SmallVector<std::uint64_t, 128> far;  // Each is a serial and an index.
+  for (std::uint16_t index = 0; index < length_; ++index) {
+    const Serial distance = all[index] - least;
+    if (distance >= window && distance <= reach)
+      far.push_back(std::uint64_t{distance} << 16 | index);
+  }
+  std::ranges::sort(far);
+  for (auto next = far.begin(); next != far.end(); ++next) {
+    if (next + 1 == far.end() || next[1] >> 16 != *next >> 16)
+      offer(static_cast<std::uint16_t>(*next));
+  }
 }
 
 std::size_t PageView::count_in(const ObjectSet& serials) const {

@@ -82,7 +82,7 @@ class PageView {
   [[nodiscard]] Page build() const;
 
  private:
-  using Indexes = SmallVector<std::uint64_t, 128>;
+  using Indexes = SmallVector<std::uint16_t, 128>;
 
   // Whether looking each one up is faster than sorting the edits.
   [[nodiscard]] static bool are_few(const ObjectSet& serials) {
@@ -91,9 +91,7 @@ class PageView {
     for (const auto [first, last] : serials.ranges()) count += std::uint64_t{last} - first + 1;
     return count <= few;
   }
-  // Lists the last edit of each object that has any, by ascending serial.
-  void last_edits(Indexes& indexes) const;
-  // The same, for some of the objects.
+  // Lists the last edit of each of those objects that has any, by ascending serial.
   void last_edits_in(const ObjectSet& serials, Indexes& indexes) const;
   [[nodiscard]] std::optional<Object> edited(std::size_t index) const {
     const ObjectEdit& edit = edits_[index];

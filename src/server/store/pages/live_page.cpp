@@ -9,13 +9,10 @@ namespace strake::storage {
 namespace {
 
 // Each is even, which aligns the edits, and about fills one of the allocator's size classes.
-constexpr std::array<std::size_t, 5> capacities{0, 10, 32, 78, 2 * LivePage::long_list};
+constexpr std::array<std::size_t, 7> capacities{0, 6, 14, 28, 50, 78, 2 * LivePage::long_list};
 // A new image leaves this many edits in the list, for views that are a little behind.
 constexpr std::size_t recent_edits = 16;
-// Every page that is read and changed keeps the first number of stamps when it is folded. The few
-// that change much between folds keep the second.
-constexpr std::size_t stamps_once_folded = 12;
-constexpr std::size_t most_stamps = 96;
+constexpr std::size_t most_stamps = 64;
 constexpr std::size_t patched_overhead = 96;  // For each copy.
 constexpr std::size_t word = 8;
 
@@ -196,14 +193,14 @@ LivePage::Owned LivePage::with_room_for(std::size_t edits) const {
 LivePage::Owned LivePage::with_image(CommitNumber commit, Page image, CommitNumber folded) const {
   const std::size_t length = end().length;
   const std::size_t first = length_as_of(commit, length);
-  const std::size_t most = commit == folded ? stamps_once_folded : most_stamps;
   SmallVector<Stamp, most_stamps> kept;
-  CommitNumber stamped_after = stamped_after_;
-  // Says whether there is room for older ones.
+  CommitNumber stamped_after = std::max(stamped_after_, folded);
+  // Says whether to go on to older ones.
   const auto keep = [&](Stamp stamp) {
+    if (stamp.commit <= stamped_after) return false;
     if (std::ranges::find(kept, stamp.serial, &Stamp::serial) != kept.end()) return true;
-    if (kept.size() == most) {
-      stamped_after = std::max(stamped_after, stamp.commit);
+    if (kept.size() == most_stamps) {
+      stamped_after = stamp.commit;
       return false;
     }
     kept.push_back(stamp);
@@ -214,10 +211,8 @@ LivePage::Owned LivePage::with_image(CommitNumber commit, Page image, CommitNumb
     room = keep({edits()[index].commit, serials()[index]});
   for (auto stamp = stamps().begin(); room && stamp != stamps().end(); ++stamp) room = keep(*stamp);
 
-  // A page that has changed will probably change about as much again.
-  const std::size_t expected = std::clamp<std::size_t>(length, 1, long_list);
-  Owned successor = allocate(id_, commit, std::move(image), std::max(length - first, expected),
-                             {kept.data(), kept.size()});
+  Owned successor =
+      allocate(id_, commit, std::move(image), length - first, {kept.data(), kept.size()});
   successor->stamped_after_ = stamped_after;
   successor->folded_ = folded;
   hand_over(first, *successor);

@@ -9,7 +9,7 @@ namespace strake::storage {
 
 // The recent versions of one page, ready to read: an image, and a list of the objects that commits
 // have edited since. An edit points into the log's memory, unless it is the result of a patch.
-// Older changes leave *stamps*, which say only when each object last changed.
+// Unfolded changes that the image has leave *stamps*, which say only when each object last changed.
 //
 // One writer at a time appends to the list, and any number of readers need no lock. Nothing else
 // that they see ever changes: the writer makes a successor instead, and retires this one.
@@ -48,7 +48,7 @@ class LivePage {
                                                          CommitNumber through) const;
   // It only prefetches, so `page` may have been freed.
   static void warm_header(const LivePage* page) {
-    constexpr std::size_t with_first_serials = 160;
+    constexpr std::size_t with_first_serials = 256;
     warm({reinterpret_cast<const std::byte*>(page), with_first_serials});
   }
   void note_read() const {

@@ -3,15 +3,21 @@
 #include "base/probe.hpp"
 
 namespace strake::storage {
+namespace {
+
+// Past this, one new image costs less than a long list would cost the page's readers.
+constexpr std::size_t most_edits_revived = 14;
+
+}  // namespace
 
 bool LivePages::revive(PageId id, Chain& chain, Version& image) {
   const std::span later(&image + 1, &chain.newest() + 1);
-  if (later.size() >= LivePage::long_list) return false;
+  if (later.size() > most_edits_revived) return false;
   for (const Version& version : later) warm(version.change.redo.bytes(), 64);
   std::size_t edits = 0;
   for (const Version& version : later) {
     edits += LivePage::count_edits(version.change.redo.bytes()).value_or(LivePage::long_list);
-    if (edits >= LivePage::long_list) return false;
+    if (edits > most_edits_revived) return false;
   }
   auto page = LivePage::make(id, image.commit, image.cached->page(), chain.base().commit, edits);
   for (const Version& version : later) {

@@ -1,8 +1,11 @@
 #include "store/state/indexer.hpp"
 
+#include "model/redo_record.hpp"
+
 namespace strake::storage {
 namespace {
 
+constexpr std::size_t most_redo_warmed = 2048;
 constexpr std::size_t most_pending_kept = 4096;  // Room for more is given back after use.
 
 std::size_t offset_in(const Reassembled::Part& part, const PageRedo& redo) {
@@ -45,7 +48,11 @@ std::uint64_t Indexer::index(std::span<const Pending* const> changes, bool servi
   SmallVector<const PageRedo*, PageIndex::warmed_together> redos;
   for (const Pending* change : changes) {
     const Reassembled::Part& part = parts_[change->part];
-    warm(part.logged.bytes().subspan(offset_in(part, *change->redo)), 8);
+    const PageRedo& redo = *change->redo;
+    const auto [first, last] = redo.objects.ranges().front();
+    const bool one_record = first == last && redo.objects.ranges().size() == 1;
+    warm(part.logged.bytes().subspan(offset_in(part, redo), redo.records.size()),
+         one_record ? RedoRecord::header_size : most_redo_warmed);
     redos.push_back(change->redo);
   }
   index_.warm_for_append({redos.data(), redos.size()});
