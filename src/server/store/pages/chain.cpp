@@ -20,7 +20,8 @@ std::uint64_t memory_of(const Version& version) {
 
 }  // namespace
 
-Chain::Chain(CommitNumber commit, Location location) : size_(location.size()) {
+Chain::Chain(CommitNumber commit, Location location)
+    : size_(location.size()), unstored_(location.size() == 0 ? 1 : 0) {
   versions_.push_back({.commit = commit, .location = location});
 }
 
@@ -134,6 +135,7 @@ Location Chain::store(Version& version, Location location) {
       cached->move_to(ImageCache::Tier::old);
     }
   }
+  unstored_ = base().location.size() == 0 ? 1 : 0;
   return former;
 }
 

@@ -80,7 +80,7 @@ class Chain {
   }
   [[nodiscard]] const Version& base() const { return versions_[base_]; }
   [[nodiscard]] const Version& newest() const { return versions_.back(); }
-  [[nodiscard]] bool dirty() const { return base_ + 1 < versions_.size(); }
+  [[nodiscard]] bool dirty() const { return base_ + 1UL < versions_.size(); }
   // Whether it says no more than the page table does.
   [[nodiscard]] bool idle() const { return versions_.size() == 1 && !base().cached; }
   // Whether the newest version can be built with no read of the page file.
@@ -92,6 +92,8 @@ class Chain {
   [[nodiscard]] const SpaceUse& space_use() const { return footprint_; }
   // The newest image is no larger than this, and exactly this large if measured().
   [[nodiscard]] std::uint64_t size_bound() const { return size_ + growth_; }
+  // That, if the page has nothing on the disk yet.
+  [[nodiscard]] std::uint64_t unstored_size() const { return unstored_ ? size_bound() : 0; }
   [[nodiscard]] bool measured() const { return growth_ == 0; }
 
   // These start the memory misses of append(), in two steps.
@@ -159,7 +161,8 @@ class Chain {
   SpaceUse footprint_;
   std::uint64_t growth_ = 0;  // The most that the page has grown since it had `size_`.
   std::uint32_t size_;
-  std::uint32_t base_ = 0;
+  std::uint32_t base_ : 31 = 0;
+  std::uint32_t unstored_ : 1;  // The base is empty.
 };
 
 }  // namespace strake::storage

@@ -123,6 +123,7 @@ class LivePage {
 
   // The three arrays follow the object in its allocation.
   [[nodiscard]] Serial* serials() const {
+    // NOLINTNEXTLINE(*-const-cast): the arrays are no part of the object.
     return reinterpret_cast<Serial*>(const_cast<LivePage*>(this) + 1);
   }
   [[nodiscard]] ObjectEdit* edits() const {

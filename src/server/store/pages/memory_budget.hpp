@@ -22,12 +22,15 @@ class MemoryBudget {
     foreign_ = foreign > foreign_ + total_ / 32 ? foreign : (3 * foreign_ + foreign) / 4;
     holes_ = heap.holes;
   }
-  // `live_bytes` is what live pages take beside their images.
-  void note_database(std::uint64_t table_bytes, std::uint64_t page_bytes, std::uint64_t live_bytes,
-                     std::uint64_t old_bytes) {
+  struct Pages {
+    std::uint64_t bytes = 0;   // Of every page's newest version, as far as that is known.
+    std::uint64_t lists = 0;   // What live pages take beside their images.
+    std::uint64_t cached = 0;  // What those versions and lists take of the cache now.
+  };
+  void note_database(std::uint64_t table_bytes, Pages pages, std::uint64_t old_bytes) {
     table_ = table_bytes;
-    // With the allocator's rounding, the index, and images derived for readers.
-    pages_ = page_bytes + page_bytes / 8 + live_bytes;
+    // With the allocator's rounding and the index, which may come to more than this guess.
+    pages_ = std::max(pages.bytes + pages.bytes / 6 + pages.lists, pages.cached);
     old_ = old_bytes;
   }
 

@@ -39,6 +39,7 @@ class PageIndex::Access {
       chain_ = shard_.chains.emplace(id, Chain(table.head(id).newest, table.location(id))).first;
     }
     before_ = chain().space_use();
+    unstored_before_ = chain().unstored_size();
     packed_before_ = {shard_.packed_versions.memory_bytes(),
                       shard_.packed_versions.take(id, chain())};
   }
@@ -46,6 +47,8 @@ class PageIndex::Access {
   Access& operator=(const Access&) = delete;
 
   ~Access() {
+    shard_.mutex.assume_held();
+    shard_.unstored_bytes += chain().unstored_size() - unstored_before_;
     const SpaceUse packed = pack();
     const auto& [old_memory, old_disk] = chain().space_use();
     adjust(index_.old_memory_, before_.old_memory + packed_before_.old_memory,
@@ -242,6 +245,7 @@ class PageIndex::Access {
   decltype(Shard::chains)::iterator chain_;
   SpaceUse before_;
   SpaceUse packed_before_;
+  std::uint64_t unstored_before_;
   std::vector<Version> dropped_;
   std::vector<std::uint64_t> unkept_;  // Places to release.
   bool cache_grew_ = false;
@@ -595,20 +599,21 @@ void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::uint64_t backlo
   backlog_room_ = std::max(backlog_bytes, backlog_limit);
   std::array<std::int64_t, shard_count> current{};
   std::uint64_t counted = table_bytes() + backlog_bytes + old_memory_;
-  std::uint64_t live_bytes = 0;
+  MemoryBudget::Pages pages{.bytes = excess(slabs_.usage().live, old_disk_)};
   for (std::size_t i = 0; i < shard_count; ++i) {
     const MutexLock lock(shards_[i].mutex);
     counted += shards_[i].cache.bytes();
-    live_bytes += shards_[i].cache.live_bytes();
+    pages.bytes += shards_[i].unstored_bytes;
+    pages.lists += shards_[i].cache.live_bytes();
     current[i] = static_cast<std::int64_t>(shards_[i].cache.bytes_in(ImageCache::Tier::current));
   }
   if (heap) budget_.note_heap(*heap, counted);
-  budget_.note_database(table_bytes(), excess(slabs_.usage().live, old_disk_), live_bytes,
-                        old_memory_);
+  const std::int64_t total = std::reduce(current.begin(), current.end());
+  pages.cached = total;
+  budget_.note_database(table_bytes(), pages, old_memory_);
 
   // A shard with more than its share of the pages keeps them while all fit. Otherwise the shares
   // drift back to equal.
-  const std::int64_t total = std::reduce(current.begin(), current.end());
   const bool fits = std::cmp_less(total + total / 64, cache_allowance());
   for (std::size_t i = 0; i < shard_count; ++i) {
     const std::int64_t extra = current[i] - total / shards_in_use();

@@ -148,6 +148,7 @@ class PageIndex {
     PackedVersions packed_versions STRAKE_GUARDED_BY(mutex);
     KeptImages kept STRAKE_GUARDED_BY(mutex);
     std::vector<PageId> changed STRAKE_GUARDED_BY(mutex);
+    std::uint64_t unstored_bytes STRAKE_GUARDED_BY(mutex) = 0;  // See Chain::unstored_size().
     // Beyond an equal share. They sum to zero.
     std::int64_t extra_allowance STRAKE_GUARDED_BY(mutex) = 0;
   };
