@@ -18,11 +18,13 @@ class Compatibility : public testing::TestWithParam<std::string> {
   }
 
   // With a URL that was handed out when the fixture was made.
-  [[nodiscard]] Database connect(const std::string& which = "url") const {
+  [[nodiscard]] std::string url_of(const std::string& which = "url") const {
     std::string url = expected.at(which);
     const std::string address = expected.at("address");
-    return Database::connect(
-        url.replace(url.find(address), address.size(), server.port().address()));
+    return url.replace(url.find(address), address.size(), server.port().address());
+  }
+  [[nodiscard]] Database connect(const std::string& which = "url") const {
+    return Database::connect(url_of(which));
   }
 
   static void expect_contents(const Contents& found, const Contents& wanted) {
@@ -94,6 +96,51 @@ TEST_P(Compatibility, AKilledServersDatabaseOpensWhole) {
   if (expected.contains("revoked_url")) {
     EXPECT_THROW(std::ignore = connect("revoked_url"), Denied);
   }
+  expect_to_carry_on("database");
+}
+
+TEST_P(Compatibility, TheFirstGrantFindsTheOwnersOfItsChunksAndTrees) {
+  fs::rename(copy.path() / "database", server.folder());
+  ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
+  server.start();
+  Database sub = Database::connect(server.add_user("sub", "limited"));
+  const auto grant = [&](Command words) {
+    words.insert(words.begin(), {"grant", "sub"});
+    const Ran ran = run_at(url_of(), words);
+    EXPECT_THAT(ran, succeeds());
+    return ran.err;
+  };
+  // One chunk is now only in a revision.
+  Database editor = Database::connect(server.add_user("editor", "read-write"));
+  const Revision upgraded = editor.create_revision("upgraded");
+  editor.update([](Transaction& tx) { tx.erase(tx.lookup("old of 5000").value()); });
+
+  EXPECT_THAT(grant({"write", "old"}), HasSubstr("the first grant reads all of it"));
+  server.restart();
+  EXPECT_THAT(grant({"write", "--index", "old"}), testing::Not(HasSubstr("the first grant")));
+  const auto old_block = [](View& view) {
+    Contents all;
+    for (const auto& [id, bytes] : view.scan(view.file("old").value())) {
+      all[std::to_string(static_cast<std::uint64_t>(id))] = text_of(bytes);
+    }
+    for (const auto& [key, id] : view.scan(view.index("old").value())) all[std::string(key)];
+    return all;
+  };
+  expect_contents(sub.view(old_block), editor.view(old_block));
+  for (const RevisionInfo& one : sub.revisions()) {
+    expect_contents(sub.view(old_block, one.revision), editor.view(old_block, one.revision));
+  }
+
+  const auto change = [&](const std::string& age) {
+    sub.update([&](Transaction& tx) {
+      tx.patch(tx.lookup(age + " upload").value(), 4'400'000, bytes_of("later"));
+      tx.erase(tx.lookup(age + " of 300000").value());
+      for (int i = 100; i < 1500; ++i)
+        tx.unbind(tx.index(age).value(), age + " part " + std::to_string(i));
+    });
+  };
+  change("old");
+  EXPECT_THAT([&] { change("new"); }, testing::ThrowsMessage<Denied>(HasSubstr("\"new\"")));
   expect_to_carry_on("database");
 }
 

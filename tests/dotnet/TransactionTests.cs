@@ -148,6 +148,14 @@ internal sealed class TransactionTests : Fixture
         True(!Throws<DeniedException>(() => guest.Update(tx => tx.Write(part, "guest"))).IsRetryable);
     }
 
+    public void DeniedNamesTheFile()
+    {
+        using Database limited = Connect("STRAKE_LIMITED_URL");
+        Equal(file, limited.View(view => view.LookupFile(unique)));
+        string words = $"may not read the file \"{unique}\"";
+        True(Throws<DeniedException>(() => limited.View(view => view.Read(part).ToString())).Message.Contains(words));
+    }
+
     public void AHostIsFoundByName()
     {
         using var named = Database.Connect(Url().Replace("127.0.0.1", "localhost"), new DatabaseOptions { Timeout = HangTime });

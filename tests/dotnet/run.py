@@ -64,6 +64,7 @@ class Interface(Case):
             "STRAKE_URL": server.url,
             "STRAKE_ANN_URL": server.add_user("ann", "read-write"),
             "STRAKE_GUEST_URL": server.add_user("guest", "read-only"),
+            "STRAKE_LIMITED_URL": server.add_user("sub", "limited"),
             "STRAKE_REVOKED_URL": server.add_user("left", "read-write"),
             "STRAKE_STOPPED_URL": self.keep(Server(self.folder / "stopped")).url,
         }

@@ -6,6 +6,7 @@
 #include <strake/text.hpp>
 
 #include "base/codec.hpp"
+#include "model/owner.hpp"
 #include "model/redo.hpp"
 #include "support/dice.hpp"
 
@@ -93,6 +94,10 @@ template <class T>
 void randomize(Dice& dice, T& value);
 
 inline void randomize(Dice& dice, bool& value) { value = dice.one_in(2); }
+inline void randomize(Dice& dice, Owner& owner) {
+  owner = {Owner::Kind::chunk, static_cast<PageId>(dice.below(1000))};
+}
+
 inline void randomize(Dice& dice, ObjectSet& value) { value = random_set(dice); }
 inline void randomize(Dice& dice, Page& value) { value = build(random_page(dice)); }
 inline void randomize(Dice& dice, Redo& value) { value = random_redo(dice); }

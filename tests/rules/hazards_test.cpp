@@ -239,7 +239,7 @@ TEST_F(H16, OL4AStateThatExpiresUnderADescentLeavesItsFetchAlone) {
     for (const ObjectId id : objects.many) b.write({id}, std::string(900, 'A' + round));
   }
   ASSERT_TRUE(state.expired());
-  serving::PageSource source(server.store(), state, /*bulk=*/false, nullptr);
+  serving::PageSource source(server.store(), nullptr, state, /*bulk=*/false, nullptr);
   protocol::Fetch fetch;
   fetch.pages.assign(2, {.page = page_of(q)});
   fetch.descent = {.from = page_of(p), .key = "key"};

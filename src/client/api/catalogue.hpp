@@ -7,12 +7,12 @@
 namespace strake::api {
 
 namespace roots {
-inline constexpr PageId names = 2;  // Name to object.
-inline constexpr PageId files = 4;  // Name to file.
+inline constexpr PageId names = object_names_root;
+inline constexpr PageId files = file_names_root;
 inline constexpr PageId file_ids = file_ids_root;
-inline constexpr PageId indexes = 8;     // Name to index.
-inline constexpr PageId uploads = 10;    // The record of an upload to its session.
-inline constexpr PageId index_ids = 12;  // A drawn id of an index to its root.
+inline constexpr PageId indexes = index_names_root;
+inline constexpr PageId uploads = uploads_root;
+inline constexpr PageId index_ids = index_ids_root;
 static_assert(index_ids + 1 < system_pages);
 }  // namespace roots
 

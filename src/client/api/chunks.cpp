@@ -104,7 +104,10 @@ void Chunks::write(std::uint64_t offset, Bytes bytes) {
 }
 
 void Chunks::write_chunk(std::size_t index, std::size_t offset, Bytes bytes) {
-  if (index == pages_.size()) pages_.push_back(work_->fresh_page(chunk_file));
+  if (index == pages_.size()) {
+    check(owner_.is_known(), "a new chunk has an owner");
+    pages_.push_back(work_->fresh_page(owner_));
+  }
   const ObjectId id = object_id(pages_[index], chunk_serial);
   const std::size_t old_size = length(index);
   if (offset == 0 && bytes.size() >= old_size) return work_->put(id, Kind::internal, bytes);
@@ -145,6 +148,7 @@ Buffer Chunks::save() {
   const bool direct = Stub::is_direct(size_);
   const Bytes list = direct ? Bytes() : std::as_bytes(std::span(pages_));
   Chunks directory(*work_, listed_ * sizeof(PageId), std::move(directory_));
+  directory.owner_ = owner_;
   if (list.size() < directory.size()) {
     directory.assign(list);
   } else {

@@ -33,6 +33,8 @@ class Chunks {
   void read(std::uint64_t offset, std::span<std::byte> into, bool continued = false) const;
   [[nodiscard]] Buffer read_all() const;
 
+  // Call before a change: the page of the stub, or of the upload's record, owns any new chunks.
+  void add_under(PageId page) { owner_ = {Owner::Kind::chunk, page}; }
   // `offset` is at most size().
   void write(std::uint64_t offset, Bytes bytes);
   // Reuses the pages.
@@ -50,6 +52,7 @@ class Chunks {
   void drop_from(std::size_t count);
 
   client::Work* work_;
+  Owner owner_;
   std::uint32_t revision_ = 0;
   std::uint64_t size_ = 0;
   std::vector<PageId> pages_;

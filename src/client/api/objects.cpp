@@ -59,7 +59,7 @@ std::size_t Objects::read_range(ObjectId id, std::uint64_t offset, std::span<std
   return into.size();
 }
 
-void Objects::prefetch(std::span<const ObjectId> ids) const {
+void Objects::prefetch(std::span<const ObjectId> ids) const try {
   const client::WithChunks whole(work_->wishes());
   if (!work_->prefetch(ids)) return;
   std::vector<ObjectId> chunks;
@@ -74,6 +74,8 @@ void Objects::prefetch(std::span<const ObjectId> ids) const {
   std::ranges::transform(chunks, pages.begin(), page_of);
   work_->cover(pages);
   work_->prefetch(chunks, limits::stored_object);
+} catch (const Denied&) {
+  return;  // Only the read of that object is denied. A transaction that has failed says so again.
 }
 
 void Objects::release() {
@@ -94,9 +96,11 @@ bool Objects::fits(ObjectId id, const std::optional<Object>& old, std::size_t si
 }
 
 Chunks Objects::take_chunks(ObjectId id, const std::optional<Object>& old) {
-  if (!old || old->kind != Kind::stub) return Chunks(*work_);
-  current_.erase(id);
-  return {*work_, old->bytes};
+  const bool large = old && old->kind == Kind::stub;
+  if (large) current_.erase(id);
+  Chunks chunks = large ? Chunks(*work_, old->bytes) : Chunks(*work_);
+  chunks.add_under(page_of(id));
+  return chunks;
 }
 
 void Objects::put(ObjectId id, const std::optional<Object>& old, Bytes bytes) {

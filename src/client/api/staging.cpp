@@ -143,7 +143,8 @@ void Staging::send_ahead_of(client::Participant& publisher) {
 }
 
 void Staging::begin_record(Attempt::Open& open) {
-  const ObjectId record = object_id(open.work.fresh_page(chunk_file), record_serial);
+  const Owner uploader(Owner::Kind::upload, open.work.limited_tag().value_or(0));
+  const ObjectId record = object_id(open.work.fresh_page(uploader), record_serial);
   client_->uploads().add(record);
   let_go();
   record_ = record;
@@ -175,6 +176,7 @@ Chunks Staging::gather(Attempt::Open& open) const {
       throw HistoryDiscarded("the database has lost part of this upload: start another");
     }
   }
+  chunks.add_under(page_of(record_.value()));
   chunks.write(staged_, tail_);
   return chunks;
 }
@@ -203,6 +205,7 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
     open.work.check_chunks(chunks.pages());
     open.objects.put(id, old, std::move(chunks));
     open.work.erase(record_.value());
+    open.work.name_owner({page_of(record_.value()), {Owner::Kind::published, page_of(id)}});
     open.work.set_aside(bytes_to_unlist);
     open.published.push_back(record_.value());
   }

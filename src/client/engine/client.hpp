@@ -58,6 +58,10 @@ class Client final : private Link::Listener {
   [[nodiscard]] std::vector<RevisionInfo> revisions();
   // For an administrator. It waits out a restart of the server.
   void note_finished(protocol::BackupFinished backup);
+  // An administrator's. See protocol/rights.hpp.
+  [[nodiscard]] protocol::GrantsChanged change_grants(GrantChange change);
+  [[nodiscard]] Grants grants();
+  [[nodiscard]] protocol::Owners owners(bool known);
   // For an administrator. Throws Denied or NotFound.
   void end(protocol::End what);
 

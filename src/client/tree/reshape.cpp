@@ -65,7 +65,7 @@ std::vector<Child> spread(const Tree& tree, PageId page, unsigned level,
     std::vector<Child> added;
     for (const auto& run : runs) {
       const bool stays = !grows && &run == runs.data();
-      const PageId home = stays ? page : tree.work().fresh_page(tree_file);
+      const PageId home = stays ? page : tree.fresh_node();
       save_branch(tree, home, level, run);
       if (!stays) added.push_back({run.front().low, home});
     }
@@ -96,7 +96,7 @@ std::vector<Leaf> divide(const Tree& tree, const Leaf& leaf, std::span<const Key
   std::vector<Child> children;
   for (std::size_t i = 0; i < cuts.size(); ++i) {
     const Key high = i + 1 < cuts.size() ? cuts[i + 1] : leaf.bounds.high;
-    leaves.push_back({tree.work().fresh_page(tree_file), leaf.page, {cuts[i], high}});
+    leaves.push_back({tree.fresh_node(), leaf.page, {cuts[i], high}});
     children.push_back({cuts[i], leaves.back().page});
   }
   graft(tree, std::move(children));

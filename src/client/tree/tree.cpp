@@ -50,11 +50,13 @@ void no_such_tree(PageId root) {
 
 Tree Tree::create(Work& work, std::optional<PageId> at) {
   const PageId root = at ? *at : work.fresh_page(tree_file);
-  const Leaf first{.page = work.fresh_page(tree_file)};
+  const Tree tree(work, root);
+  work.name_owner({root, tree.as_owner()});
+  const Leaf first{.page = tree.fresh_node()};
   first.save(work);
   work.put(object_id(root, branch_serial), Kind::internal,
            Branch::build(1, true, std::array{Branch::Child{.page = first.page}}).bytes());
-  return {work, root};
+  return tree;
 }
 
 void Tree::destroy() const {

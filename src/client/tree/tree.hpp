@@ -57,6 +57,8 @@ class Tree {
 
   [[nodiscard]] client::Work& work() const { return *work_; }
   [[nodiscard]] PageId root() const { return root_; }
+  [[nodiscard]] Owner as_owner() const { return {Owner::Kind::tree, root_}; }
+  [[nodiscard]] PageId fresh_node() const { return work_->fresh_page(as_owner()); }
 
   // False once this transaction has destroyed it, or rolled back past its creation.
   [[nodiscard]] bool exists() const { return branch(root_, &client::Work::peek).has_value(); }

@@ -53,7 +53,15 @@ inline constexpr Serial record_serial = 3;  // Of an upload's record, which list
 inline constexpr std::uint32_t system_files = 2;
 inline constexpr std::uint32_t system_pages = 16;
 inline constexpr PageId check_out_page = 1;  // The server keeps the check-outs there.
-inline constexpr PageId file_ids_root = 6;   // Of the tree whose keys are the files that exist.
+// Of chunk_file. Its serials are other pages' numbers: see owner.hpp.
+inline constexpr PageId owner_orders = extent_pages;
+// The roots of the catalogue's trees.
+inline constexpr PageId object_names_root = 2;
+inline constexpr PageId file_names_root = 4;
+inline constexpr PageId file_ids_root = 6;  // Its keys are the files that exist.
+inline constexpr PageId index_names_root = 8;
+inline constexpr PageId uploads_root = 10;    // Its keys are the records of uploads.
+inline constexpr PageId index_ids_root = 12;  // From an index's drawn id to its root.
 
 constexpr bool is_system(FileId file) { return file == tree_file || file == chunk_file; }
 
@@ -86,7 +94,8 @@ constexpr bool issued(std::span<const Extent> extents, ObjectId id) {
   if (extent_of(page_of(id)) >= extents.size()) return false;
   const Extent& extent = extents[extent_of(page_of(id))];
   return page_of(id) % extent_pages < extent.pages &&
-         (extent.file == tree_file || serial_of(id) < extent.next_serial);
+         (serial_of(id) < extent.next_serial || extent.file == tree_file ||
+          page_of(id) == owner_orders);
 }
 
 }  // namespace strake

@@ -72,7 +72,7 @@ Page Page::parse(Buffer image) {
   return page;
 }
 
-void Page::report_loss() const { throw Corrupt(Remnant::parse(image_).loss.cause); }
+void Page::report_loss() const { Remnant::parse(image_).loss.raise(); }
 
 bool Page::is_lost(Serial serial) const {
   return !whole_ && Remnant::parse(image_).loss.serials.contains(serial);
@@ -81,7 +81,7 @@ bool Page::is_lost(Serial serial) const {
 std::optional<Object> Page::find_in_remnant(Serial wanted) const {
   const auto [objects, loss] = Remnant::parse(image_);
   const auto object = objects.find(wanted);  // It points into this page's own bytes.
-  if (!object && loss.serials.contains(wanted)) throw Corrupt(loss.cause);
+  if (!object && loss.serials.contains(wanted)) loss.raise();
   return object;
 }
 

@@ -1,5 +1,7 @@
 #include "model/remnant.hpp"
 
+#include <strake/errors.hpp>
+
 #include "base/codec.hpp"
 
 namespace strake {
@@ -8,6 +10,11 @@ namespace {
 constexpr std::uint64_t remnant_mark = std::uint64_t{1} << 63;
 
 }  // namespace
+
+void Remnant::Loss::raise() const {
+  if (commit == forbidden) throw Denied(cause);
+  throw Corrupt(cause);
+}
 
 bool Remnant::is_encoded_in(Bytes image) {
   return image.size() >= sizeof remnant_mark && load<std::uint64_t>(image.data()) >= remnant_mark;

@@ -15,6 +15,8 @@ struct Remnant {
     // The `commit` of a reader's copy if the image was not read this time, since another thread was
     // trying it.
     static constexpr CommitNumber untried = ~CommitNumber{0};
+    // That of what a limited account is sent in place of a page that it may not read.
+    static constexpr CommitNumber forbidden = untried - 1;
 
     std::string cause;                     // For the user. It names the place.
     ObjectSet serials = ObjectSet::all();  // Those of which nothing is known.
@@ -25,6 +27,8 @@ struct Remnant {
     std::uint64_t location = 0;
     // What has happened to that image's objects: redo records, in the order of their commits.
     std::vector<std::byte> records;
+
+    [[noreturn]] void raise() const;  // Throws Corrupt, or Denied if the page is forbidden.
   };
 
   Page objects;

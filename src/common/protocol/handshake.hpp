@@ -75,6 +75,7 @@ struct Welcome {
   Duration session_lease{};
   sequences::Key id_key{};  // For this session's transaction ids.
   Release release = Release::own();
+  std::optional<std::uint64_t> limited_tag{};  // Of a limited account: see Owner::Kind::upload.
 };
 
 }  // namespace strake::protocol

@@ -8,6 +8,7 @@
 #include "model/redo.hpp"
 #include "protocol/check_outs.hpp"
 #include "protocol/revisions.hpp"
+#include "protocol/rights.hpp"
 
 // What a client sends after its Hello. docs/internals/protocol.md tells how the pieces work
 // together.
@@ -291,7 +292,7 @@ using Request =
     std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, CommitPart, Commit,
                  AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot,
                  AskInventory, End, Identify, Enclose, NoteBackup, CheckChunks, BackupFinished,
-                 AskAside, ListCheckOuts, RevisionRequest, UnknownRequest>;
+                 AskAside, ListCheckOuts, RevisionRequest, RightsRequest, UnknownRequest>;
 
 struct ClientMessage {
   static constexpr bool extensible = true;

@@ -18,9 +18,19 @@ void check_request(const AccountRequest& request) {
   if (!net::is_account_name(request.name)) {
     throw Misuse("an account's name is 1 to 64 letters, digits, dots, dashes and underscores");
   }
-  if (request.role > Role::administrator || !net::is_hex(request.salt, net::secret_bytes)) {
+  if (request.role > last_role || !net::is_hex(request.salt, net::secret_bytes)) {
     throw Misuse("the account's role or salt is malformed");
   }
+}
+
+std::optional<protocol::Failure> refusal_of(const AccountRequest& request,
+                                            const Accounts& accounts) {
+  if (request.kind != AccountRequest::Kind::add || accounts.grants.group(request.name) == nullptr) {
+    return std::nullopt;
+  }
+  return protocol::Failure{
+      protocol::Cause::already_exists,
+      fmt::format("there is a group named {}; give the account another name", request.name)};
 }
 
 std::optional<AccountRecord> record_for(const AccountRequest& request, const Accounts& accounts,

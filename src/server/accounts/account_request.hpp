@@ -45,6 +45,9 @@ using CommandReply = std::variant<protocol::Failure, AccountAnswer>;
 [[nodiscard]] std::string command_secret(const Keys& keys);
 // Throws Misuse.
 void check_request(const AccountRequest& request);
+// Why it cannot be carried out on these accounts.
+[[nodiscard]] std::optional<protocol::Failure> refusal_of(const AccountRequest& request,
+                                                          const Accounts& accounts);
 // The record that carries it out, or nothing if it would change nothing.
 [[nodiscard]] std::optional<AccountRecord> record_for(const AccountRequest& request,
                                                       const Accounts& accounts, const Keys& keys);

@@ -67,6 +67,30 @@ std::string verifier_of(std::string_view secret) { return net::derive_secret("ve
 
 std::string hash_of(const Keys& keys) { return net::derive_secret(keys.accounts, keys.tls); }
 
+Json to_json(const Grants& grants) {
+  Json all = Json::array();
+  for (const auto& [who, resource, right] : grants.all) {
+    all.push_back({who, name_of(right), resource.kind == Resource::Kind::file ? "file" : "index",
+                   resource.id});
+  }
+  Json groups = Json::object();
+  for (const auto& [name, members] : grants.groups) groups[name] = members;
+  return {{"all", all}, {"groups", groups}};
+}
+
+Grants parse_grants(const Json& fields) {
+  Grants grants;
+  for (const auto& [name, members] : fields.at("groups").get_ref<const Json::object_t&>()) {
+    grants.apply(GroupJoined{name, members.get<std::vector<std::string>>()});
+  }
+  for (const Json& grant : fields.at("all")) {
+    const auto kind = grant.at(2) == "file" ? Resource::Kind::file : Resource::Kind::tree;
+    grants.apply(GrantGiven{
+        {grant.at(0), {kind, grant.at(3)}, right_named(grant.at(1).get<std::string>())}});
+  }
+  return grants;
+}
+
 std::string to_text(const Accounts& accounts) {
   Json list = Json::object();
   for (const auto& [name, account] : accounts.by_name) {
@@ -80,6 +104,7 @@ std::string to_text(const Accounts& accounts) {
   const std::vector<std::uint8_t> path(archive.path.begin(), archive.path.end());  // Of any bytes.
   return with_version(
       {{"accounts", list},
+       {"grants", to_json(accounts.grants)},
        {"ended", accounts.server.ended},
        {"sources", sources},
        {"archive", {archive.identity, path, archive.history, archive.stopped}},
@@ -99,7 +124,8 @@ std::string_view name_of(Role role) { return role_names.at(static_cast<std::size
 
 Role role_named(std::string_view name) {
   const auto* found = std::ranges::find(role_names, name);
-  if (found == role_names.end()) throw Misuse("a role is read-only, read-write or administrator");
+  if (found == role_names.end())
+    throw Misuse("a role is limited, read-only, read-write or administrator");
   return static_cast<Role>(found - role_names.begin());
 }
 
@@ -223,6 +249,7 @@ Accounts parse_accounts(std::string_view text) {
       const std::vector<std::uint8_t> path = archive.at(1);
       accounts.archive = {archive.at(0), {path.begin(), path.end()}, archive.at(2), archive.at(3)};
     }
+    if (fields.contains("grants")) accounts.grants = parse_grants(fields.at("grants"));
     for (const auto& [name, account] : fields.at("accounts").get_ref<const Json::object_t&>()) {
       if (!net::is_account_name(name)) throw Malformed("an account's name is malformed");
       accounts.by_name[name] = {role_named(account.at("role").get<std::string>()),

@@ -24,8 +24,8 @@ struct Credentials {
 
 inline constexpr std::string_view first_administrator = "admin";
 // In the order of Role.
-inline constexpr std::array<std::string_view, 3> role_names = {"read-only", "read-write",
-                                                               "administrator"};
+inline constexpr std::array<std::string_view, 4> role_names = {"read-only", "read-write",
+                                                               "administrator", "limited"};
 
 [[nodiscard]] std::string_view name_of(Role role);
 // Throws Misuse.

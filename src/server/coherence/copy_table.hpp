@@ -9,6 +9,10 @@
 #include "coherence/page_counts.hpp"
 #include "model/role.hpp"
 
+namespace strake::core {
+class Access;
+}
+
 namespace strake::coherence {
 
 using SessionId = std::uint64_t;
@@ -28,6 +32,7 @@ class Holder {
   }
 
   const SessionId id;
+  std::shared_ptr<const core::Access> access;  // Set as it opens, if the account is limited.
   Mailbox mailbox;
 
  private:

@@ -8,6 +8,7 @@
 #   claims/       Claims and check-outs
 #   watches/      Watches
 #   revisions/    Making and comparing revisions
+#   rights/       What limited accounts may do, and the owners of pages
 #   commit/       From a commit's request to its acknowledgement
 #   requests/     What each request does, by subject. requests.hpp is their table
 #   ./            The core itself: messages, turns and status

@@ -356,11 +356,17 @@ std::variant<Core::Admitted, Failure> Core::on_open(Peer peer, const protocol::H
   if (core.halted) return old_disk();
   if (auto failure = core.refusal(hello, now)) return std::move(*failure);
   if (!core.make_seat(peer, seats, now)) return server_full(seats < core.settings.sessions);
-  const Session& session = core.sessions.open(std::move(peer), hello, std::move(responder), now);
+  Session& session = core.sessions.open(std::move(peer), hello, std::move(responder), now);
+  std::optional<std::uint64_t> limited_tag;
+  if (!reads_everything(session.peer.role)) {
+    session.holder->access = session.access = core.authority.access_for(session.peer.account);
+    limited_tag = session.access->rights_in_core()->tag();
+  }
   core.settle(now);
-  return Admitted{{core.publisher.witness(), session.id, core.settings.read_lease,
-                   core.settings.session_lease, core.store.id_key(session.id)},
-                  session.holder};
+  return Admitted{
+      {core.publisher.witness(), session.id, core.settings.read_lease, core.settings.session_lease,
+       core.store.id_key(session.id), protocol::Release::own(), limited_tag},
+      session.holder};
 }
 
 void Core::on_message(SessionId id, MessageNumber number, protocol::ClientMessage& message,
@@ -417,13 +423,15 @@ void Core::change_accounts(AccountRecord record, std::function<void(Admission)> 
   const Admission admission = core.store.admit_accounts(record);
   if (admission != Admission::granted) return done(admission);
   std::vector<Session*> ended;
-  if (const auto* revoked = std::get_if<AccountRevoked>(&record.change)) {
-    for (const auto& [id, session] : core.sessions.connected()) {
-      if (session->peer.account == revoked->name) ended.push_back(session);
+  std::vector<std::string> losers = core.authority.take(record);
+  for (const auto& [account, sessions] : core.sessions.by_account()) {
+    if (std::ranges::binary_search(losers, account.second)) {
+      ended.insert(ended.end(), sessions.begin(), sessions.end());
     }
   }
+  std::ranges::sort(ended, {}, &Session::id);
   for (Session* session : ended) core.end(*session, now);
-  core.account_changer.begin(std::move(record), ended, std::move(done));
+  core.account_changer.begin(std::move(record), std::move(losers), ended, std::move(done));
   core.settle(now);
 }
 
@@ -460,6 +468,8 @@ Core::Effects Core::take_effects() {
 const std::atomic<PageId>& Core::page_limit() const { return state_->space.page_limit(); }
 
 Notifier& Core::notifier() const { return state_->publisher.notifier(); }
+
+CatalogueNames& Core::names() const { return state_->authority.names(); }
 
 Traffic& Core::traffic() const { return state_->traffic; }
 

@@ -8,6 +8,7 @@
 
 namespace strake::core {
 
+class CatalogueNames;
 class Notifier;
 struct Report;
 struct Traffic;
@@ -58,12 +59,14 @@ class Core {
   void on_forced(Forced forced, Time now);
   // Logs a change of the accounts, one at a time. `done` is told once it is durable, or why it was
   // not admitted. A revocation ends the account's sessions, and the host must open no more.
+  // Taking a grant away ends the sessions of the accounts that lose a right by it.
   void change_accounts(AccountRecord record, std::function<void(Admission)> done, Time now);
   void on_timer(Time now);
   [[nodiscard]] Effects take_effects();
 
   [[nodiscard]] std::shared_ptr<const Report> report(Time now) const;
   [[nodiscard]] Notifier& notifier() const;
+  [[nodiscard]] CatalogueNames& names() const;  // For any thread.
   // Any thread may count here at any time.
   [[nodiscard]] Traffic& traffic() const;
   // No page from here on has been handed out. Any thread may read it at any time.

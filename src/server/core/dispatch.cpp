@@ -2,15 +2,18 @@
 
 #include "core/disclosure.hpp"
 #include "core/requests/requests.hpp"
+#include "core/rights/screen.hpp"
 
 namespace strake::core {
 
 void dispatch(Parts& core, Session& session, MessageNumber number, protocol::ClientMessage& message,
               Time now, const Weigh& weigh) {
   const Exchange exchange{core, session, {session.id, number}, now};
+  if (session.access) screen_disclosure(*exchange.rights(), message.disclosure);
   std::vector<protocol::PageObjects> last_reads = take_in_disclosure(exchange, message);
   core.callbacks.on_answer(session, message.seen, now);
   core.waits.on_answer(session, now);
+  if (session.access && !screen_request(exchange, message.request)) return;
   const auto carry_out = [&]<class Request>(Request& request) {
     if constexpr (std::is_same_v<Request, protocol::Commit>) {
       answer(exchange, request, last_reads, weigh);

@@ -3,6 +3,7 @@
 #include "core/commit/account_changer.hpp"
 #include "core/commit/committer.hpp"
 #include "core/locks/contested_objects.hpp"
+#include "core/rights/authority.hpp"
 #include "core/transactions/adoptions.hpp"
 
 namespace strake::core {
@@ -35,6 +36,7 @@ struct Parts {
   Store& store;
   coherence::VisibleState& visible;
   coherence::CopyTable& copies;
+  Authority authority{store};
   Sessions sessions{settings, visible};
   SpaceMap space{store.recovered_extents()};
   Occupancy occupancy{space, store};

@@ -34,6 +34,11 @@ void list_outdated(PageSource& source, std::span<const PageRequest> requests,
   for (const PageRequest& request : requests) {
     PageReply& reply = replies.emplace_back();
     reply.page = request.page;
+    if (source.forbids(request.page)) {
+      reply.covers = ObjectSet::all();
+      reply.content = source.denial_of(request.page, /*explained=*/!upkeep);
+      continue;
+    }
     reply.version = source.version(request.page);
     if (const auto& base = request.base) {
       reply.changed.emplace();
@@ -195,11 +200,11 @@ bool add_extras(PageSource& source, PartMaker& parts, const protocol::Fetch& fet
 }
 
 // Each step is taken for every page before the next, so that their memory misses overlap.
-std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& gathering,
-                                      PageId page_limit, ImageRoom& room, DiskAccess* disk,
-                                      PartMaker& parts) {
+std::optional<protocol::Pages> gather(Store& store, const core::Rights* rights,
+                                      const coherence::Gathering& gathering, PageId page_limit,
+                                      ImageRoom& room, DiskAccess* disk, PartMaker& parts) {
   const protocol::Fetch& fetch = gathering.fetch;
-  PageSource source(store, gathering.state, fetch.bulk, disk, &room);
+  PageSource source(store, rights, gathering.state, fetch.bulk, disk, &room);
   protocol::Pages pages{.page_limit = page_limit};
   Items items;
   list_outdated(source, fetch.pages, pages.pages, false, items);
@@ -214,17 +219,18 @@ std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& 
 
 }  // namespace
 
-protocol::Pages gather(Store& store, const coherence::Gathering& gathering, PageId page_limit,
-                       ImageRoom& room, DiskAccess& disk) {
+protocol::Pages gather(Store& store, const core::Rights* rights,
+                       const coherence::Gathering& gathering, PageId page_limit, ImageRoom& room,
+                       DiskAccess& disk) {
   PartMaker parts;
-  return *gather(store, gathering, page_limit, room, &disk, parts);
+  return *gather(store, rights, gathering, page_limit, room, &disk, parts);
 }
 
-std::optional<protocol::Pages> try_gather(Store& store, const coherence::Gathering& gathering,
-                                          PageId page_limit, ImageRoom& room,
-                                          PartMaker::Memory& memory) {
+std::optional<protocol::Pages> try_gather(Store& store, const core::Rights* rights,
+                                          const coherence::Gathering& gathering, PageId page_limit,
+                                          ImageRoom& room, PartMaker::Memory& memory) {
   PartMaker parts(memory);
-  return gather(store, gathering, page_limit, room, nullptr, parts);
+  return gather(store, rights, gathering, page_limit, room, nullptr, parts);
 }
 
 }  // namespace strake::serving

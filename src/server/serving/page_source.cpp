@@ -3,8 +3,14 @@
 #include <strake/errors.hpp>
 
 #include "base/probe.hpp"
+#include "model/remnant.hpp"
 
 namespace strake::serving {
+
+Page PageSource::denial_of(PageId page, bool explained) const {
+  std::string cause = explained ? rights_->denial(Right::read, page).message : std::string();
+  return Remnant{.loss = {.cause = std::move(cause), .commit = Remnant::Loss::forbidden}}.as_page();
+}
 
 bool PageSource::change_share(std::size_t bytes) {
   const std::size_t wanted = bytes > always_afforded ? bytes : 0;
@@ -29,6 +35,10 @@ PageView PageSource::keep(Page image) {
 }
 
 std::optional<PageView> PageSource::find(PageId page) {
+  if (forbids(page)) {
+    static const Page nothing_left = Remnant().as_page();
+    return PageView(nothing_left);
+  }
   if (reader_) {
     const auto view = reader_->find(page);
     if (view) kept_bytes_ += view->size();

@@ -3,6 +3,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "core/rights/access.hpp"
 #include "model/limits.hpp"
 #include "serving/disk_access.hpp"
 #include "store/page_reader.hpp"
@@ -17,10 +18,10 @@ class PageSource {
   static constexpr std::size_t most_image_bytes = 2 * limits::upkeep_per_fetch * limits::page;
 
   // With no `disk`, it may not wait, and must be short-lived. With no `room`, it has only what
-  // every reply is afforded.
-  PageSource(Store& store, const Snapshot& state, bool bulk, DiskAccess* disk,
-             ImageRoom* room = nullptr)
-      : store_(store), state_(state), bulk_(bulk), disk_(disk), room_(room) {
+  // every reply is afforded. `rights` is null unless the account is limited.
+  PageSource(Store& store, const core::Rights* rights, const Snapshot& state, bool bulk,
+             DiskAccess* disk, ImageRoom* room = nullptr)
+      : store_(store), rights_(rights), state_(state), bulk_(bulk), disk_(disk), room_(room) {
     if (disk == nullptr) reader_.emplace(store, state, bulk);
   }
   PageSource(const PageSource&) = delete;
@@ -46,16 +47,22 @@ class PageSource {
     }
     if (pages.size() > 1) store_.warm({pages.data(), pages.size()});
   }
-  // Nothing if it is only on the disk.
+  [[nodiscard]] bool forbids(PageId page) const { return !core::may_read(rights_, page); }
+  // What is sent in place of such a page: a remnant that throws Denied, and that no cache keeps.
+  // Only one that the client is waiting for need be `explained`.
+  [[nodiscard]] Page denial_of(PageId page, bool explained) const;
+
+  // Nothing if it is only on the disk. A forbidden page looks as if all of it were lost to damage.
   [[nodiscard]] std::optional<PageView> find(PageId page);
   // The size of the pages that it has given. Any of them may have had to be built.
   [[nodiscard]] std::size_t kept_bytes() const { return kept_bytes_; }
   // The first few, which may be read together.
   [[nodiscard]] std::span<const PageId> first_batch(std::span<const PageId> pages);
-  // Only if it may wait. Throws an Error if one cannot be read.
+  // Only if it may wait, and only pages that find() lacked. Throws an Error if one cannot be read.
   [[nodiscard]] std::vector<PageView> read(std::span<const PageId> pages);
 
-  // These two need no page. What they say holds only if require_unexpired() passes afterwards.
+  // These two need no page, and are not for a forbidden one. What they say holds only if
+  // require_unexpired() passes afterwards.
   [[nodiscard]] CommitNumber version(PageId page) const { return store_.version(page, state_); }
   [[nodiscard]] ObjectSet changed_since(PageId page, CommitNumber since) const;
   // Throws SnapshotExpired.
@@ -73,6 +80,7 @@ class PageSource {
   [[nodiscard]] PageView keep(Page image);
 
   Store& store_;
+  const core::Rights* const rights_;
   const Snapshot& state_;
   const bool bulk_;
   DiskAccess* const disk_;

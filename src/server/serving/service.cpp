@@ -36,6 +36,7 @@ class Service::State {
 
   [[nodiscard]] const Dependencies& dependencies() const { return dependencies_; }
   [[nodiscard]] CoreGate& gate() { return gate_; }
+  [[nodiscard]] core::CatalogueNames& names() const { return core_.names(); }
 
   // N1: this comes before the core makes the state visible.
   void post_notices(const Snapshot& durable) {
@@ -51,7 +52,8 @@ class Service::State {
     if (!arrival) return false;
     if (fetch != nullptr && fetch->aims_at_leaf()) {
       const Snapshot state = visible_.pin();
-      PageSource source(dependencies_.store, state, false, nullptr);
+      const auto rights = core::rights_in(holder.access);
+      PageSource source(dependencies_.store, rights.get(), state, false, nullptr);
       aim_at_leaf(source, *fetch);
     }
     const bool is_ping = std::holds_alternative<protocol::Ping>(message.request);
@@ -153,6 +155,8 @@ void Service::change_accounts(AccountRecord record, std::function<void(Admission
     core.change_accounts(std::move(record), std::move(done), now);
   });
 }
+
+core::CatalogueNames& Service::names() { return state_->names(); }
 
 Time Service::on_timer() {
   return state_->gate().visit([](core::Core& core, Time now) { core.on_timer(now); });

@@ -11,8 +11,9 @@
 #include "store/store.hpp"
 
 namespace strake::core {
+class CatalogueNames;
 struct Report;
-}
+}  // namespace strake::core
 
 // The boundary between the server's threads and its logic.
 namespace strake::serving {
@@ -122,6 +123,7 @@ class Service {
   // not admitted, and must not call the service. A revocation ends the account's sessions, and the
   // host must open no more.
   void change_accounts(AccountRecord record, std::function<void(Admission)> done);
+  [[nodiscard]] core::CatalogueNames& names();
   // Gives the next time.
   [[nodiscard]] Time on_timer();
   [[nodiscard]] std::shared_ptr<const core::Report> report();

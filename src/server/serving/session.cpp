@@ -121,8 +121,8 @@ bool Session::try_finish(const PendingReply& pending_reply, Time began) {
   const auto& gathering = std::get<Gathering>(pending_reply.work);
   PartMaker::Memory memory;  // NOLINT(*-member-init): only what is written is read.
   auto reply = or_failure([&]() -> std::optional<protocol::Reply> {
-    return try_gather(dependencies_.store, gathering, dependencies_.page_limit,
-                      dependencies_.images, memory);
+    return try_gather(dependencies_.store, core::rights_in(holder_->access).get(), gathering,
+                      dependencies_.page_limit, dependencies_.images, memory);
   });
   if (!reply) return false;
   core::Traffic& traffic = dependencies_.traffic;
@@ -149,8 +149,8 @@ void Session::finish_on_disk(const PendingReply& pending_reply, const Job::Turn&
     DiskAccess disk(dependencies_.host, dependencies_.host_services, each_wait);
     reply = or_failure([&]() -> protocol::Reply {
       dependencies_.store.check_images(to_check);
-      return gather(dependencies_.store, gathering, dependencies_.page_limit, dependencies_.images,
-                    disk);
+      return gather(dependencies_.store, core::rights_in(holder_->access).get(), gathering,
+                    dependencies_.page_limit, dependencies_.images, disk);
     });
   };
   if (to_check.empty()) {

@@ -9,13 +9,18 @@ namespace strake {
 namespace {
 
 void change(Accounts& accounts, const AccountAdded& added) {
-  if (added.account.role > Role::administrator) throw Malformed("an account's role is unknown");
+  if (added.account.role > last_role) throw Malformed("an account's role is unknown");
   accounts.by_name[added.name] = added.account;
 }
 
 void change(Accounts& accounts, const AccountRevoked& revoked) {
   const auto entry = accounts.by_name.extract(revoked.name);
   if (entry) note_ended(accounts.server, entry.mapped().salt);
+  accounts.grants.forget(revoked.name);
+}
+
+void change(Accounts& accounts, const GrantChange& grant_change) {
+  accounts.grants.apply(grant_change);
 }
 
 void change(Accounts& accounts, const ArchiveSetting& archive) { accounts.archive = archive; }
@@ -23,6 +28,7 @@ void change(Accounts& accounts, const ArchiveSetting& archive) { accounts.archiv
 void change(Accounts& accounts, const AccountsReplaced& replaced) {
   accounts.server = replaced.server;
   accounts.archive = replaced.archive;
+  accounts.grants = replaced.grants;
   accounts.by_name.clear();
   for (const AccountAdded& added : replaced.accounts) change(accounts, added);
 }
@@ -46,6 +52,12 @@ bool replaces_all(const AccountRecord& record) {
          std::holds_alternative<Format4AccountsReplaced>(record.change);
 }
 
+bool takes_rights_away(const AccountRecord& record) {
+  const auto* grant_change = std::get_if<GrantChange>(&record.change);
+  return grant_change != nullptr ? narrows(*grant_change)
+                                 : std::holds_alternative<AccountRevoked>(record.change);
+}
+
 void apply_record(Accounts& accounts, const AccountRecord& record) {
   std::visit([&](const auto& known) { change(accounts, known); }, record.change);
   accounts.revision = record.revision;
@@ -55,7 +67,8 @@ void apply_record(Accounts& accounts, const AccountRecord& record) {
 }
 
 AccountRecord as_record(const Accounts& accounts) {
-  AccountsReplaced whole{.server = accounts.server, .archive = accounts.archive};
+  AccountsReplaced whole{
+      .server = accounts.server, .archive = accounts.archive, .grants = accounts.grants};
   for (const auto& [name, account] : accounts.by_name) whole.accounts.push_back({name, account});
   return {accounts.revision, accounts.epoch, accounts.after, accounts.changed, std::move(whole)};
 }

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "model/grants.hpp"
 #include "model/redo.hpp"
 #include "model/role.hpp"
 
@@ -61,6 +62,7 @@ struct Accounts {
   std::chrono::system_clock::time_point changed;
   ServerIdentity server;
   ArchiveSetting archive;
+  Grants grants;  // They name only present accounts, so each is tied to one salt.
 
   bool operator==(const Accounts&) const = default;
 };
@@ -79,6 +81,7 @@ struct AccountsReplaced {
   ServerIdentity server;
   std::vector<AccountAdded> accounts;
   ArchiveSetting archive;
+  Grants grants;
 };
 
 // The same in formats 4 and 5. It is only read.
@@ -89,7 +92,7 @@ struct Format4AccountsReplaced {
 
 // The order is that of their types on disk.
 using AccountChange = std::variant<Format4AccountsReplaced, AccountAdded, AccountRevoked,
-                                   AccountsReplaced, ArchiveSetting>;
+                                   AccountsReplaced, ArchiveSetting, GrantChange>;
 
 struct AccountRecord {
   std::uint64_t revision = 0;  // Rises with each record.
@@ -104,6 +107,8 @@ void note_ended(ServerIdentity& server, std::string_view salt_or_key);
 
 // Whether it needs no record before it.
 [[nodiscard]] bool replaces_all(const AccountRecord& record);
+// Whether it revokes an account or takes a grant away. A full disk must not stop either.
+[[nodiscard]] bool takes_rights_away(const AccountRecord& record);
 // Throws Malformed for a role that this version does not know.
 void apply_record(Accounts& accounts, const AccountRecord& record);
 // The one record that makes these accounts of any others.

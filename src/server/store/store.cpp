@@ -133,6 +133,7 @@ Store::~Store() = default;
 std::uint64_t Store::history() const { return state_->history; }
 const std::vector<Epoch>& Store::epochs() const { return state_->epochs; }
 std::vector<Extent> Store::recovered_extents() const { return state_->contents.ledger.extents(); }
+const storage::PageOwners& Store::owners() const { return state_->contents.ledger.owners(); }
 std::chrono::system_clock::time_point Store::time_of_day() const { return state_->disk.now(); }
 
 void Store::draw_ids() {

@@ -31,6 +31,7 @@ class Replica;
 namespace storage {
 class LogPipeline;
 class LogTail;
+class PageOwners;
 class Snapshots;
 }  // namespace storage
 
@@ -176,6 +177,9 @@ class Store {
   // next commit. Nothing if the store has never been given any. From any thread.
   [[nodiscard]] std::optional<Accounts> accounts() const;
   [[nodiscard]] std::optional<Accounts> accounts_at(const Snapshot& state) const;
+
+  // Whose each page is, as of the forced commits. From any thread.
+  [[nodiscard]] const storage::PageOwners& owners() const;
 
   // The forced revisions: see model/revision.hpp. From any thread. No I/O.
   [[nodiscard]] RevisionList revisions() const;

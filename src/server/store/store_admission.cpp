@@ -127,7 +127,7 @@ std::vector<PageId> Store::unmeasured(const Redo& part) {
 
 Admission Store::admit_accounts(const AccountRecord& record) {
   State& state = *state_;
-  const bool revokes = std::holds_alternative<AccountRevoked>(record.change);
+  const bool revokes = takes_rights_away(record);
   const Space::Demand demand{.log = LogWriter::room_for(record),
                              .accounts = revokes ? 0 : encoded_size(record)};
   const bool urgent = revokes || state.contents.ledger.accounts().encoded_bytes() == 0;

@@ -35,8 +35,8 @@ BackupReader::BackupReader(const std::filesystem::path& folder) : folder_(open_b
   if (has_epoch) epoch_ = file.next<std::uint64_t>();
   if (auto listed = file.next<std::vector<SavedRevision>>()) revisions_ = std::move(*listed);
   if (auto listed = file.next<std::vector<UnsavedRevision>>()) left_out_ = std::move(*listed);
+  while (auto listed = file.next<ExtentOwners>()) owners_.push_back(std::move(*listed));
   if (!manifest || !manifest->inventory.credentials || has_epoch != epoch_.has_value() ||
-      file.next<Manifest>() ||
       !std::ranges::is_sorted(revisions_, {}, &SavedRevision::page_files) ||
       (!revisions_.empty() && revisions_.back().page_files > manifest->page_files.size())) {
     file.report_damage("it is not one manifest");

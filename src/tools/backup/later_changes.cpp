@@ -5,6 +5,7 @@
 #include "archive/earlier_takeovers.hpp"
 #include "archive/identity.hpp"
 #include "backup/dating.hpp"
+#include "backup/later_grants.hpp"
 
 namespace strake::backup {
 namespace {
@@ -298,9 +299,12 @@ void LaterChanges::keep_revocations(const Span& span) {
     const auto& [name, account] = entry;
     if (!ended.contains(digest_of(account.salt))) return false;
     note_ended(accounts_.server, account.salt);
+    accounts_.grants.forget(name);
     kept_.push_back(fmt::format("{} was revoked{}", name, span.where));
     return true;
   });
+  for (const std::string& line : keep_ungrants(accounts_, span.newest))
+    kept_.push_back(line + span.where);
   if (!ended.contains(digest_of(accounts_.server.tls))) return;
 
   note_ended(accounts_.server, std::exchange(accounts_.server.tls, span.newest.server.tls));
@@ -330,6 +334,8 @@ void LaterChanges::note_additions(const Span& span) {
     if (!known_.insert(digest_of(account.salt)).second) continue;
     undone_.push_back(fmt::format("{} was added{}", name, span.where));
   }
+  for (const std::string& line : later_grants(accounts_, span.newest))
+    undone_.push_back(line + span.where);
 }
 
 // A history that release 0.2 began has no list of what it ended, and its first files may be gone.

@@ -17,7 +17,7 @@ class LaterChanges {
                const Manifest& backup, const AccountReplay& restored,
                std::vector<std::string> doubts);
 
-  // The restored accounts, less those that were revoked later, and with the newest keys.
+  // The restored accounts, less what was revoked or ungranted later, and with the newest keys.
   [[nodiscard]] const Accounts& accounts() const { return accounts_; }
   // They name each later history, and each later change to the accounts.
   [[nodiscard]] std::vector<std::string> warnings() const;

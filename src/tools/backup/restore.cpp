@@ -68,6 +68,20 @@ class Restorer {
     end_state();
   }
 
+  // The backup may know the owners of pages that were handed out after its state.
+  void copy_owners(const BackupReader& backup) {
+    RedoBuilder redo;
+    for (const auto& [extent, owners] : backup.owners()) {
+      for (PageId place = 0; place < owners.size(); ++place) {
+        const OwnerOrder order{extent * extent_pages + place, owners[place]};
+        if (order.owner.is_known() && issued(extents_, object_id(order.page, 0)))
+          add_order(redo, order);
+      }
+      if (redo.size() >= commit_bytes) database_.commit(std::array{redo.finish()});
+    }
+    if (redo.size() > 0) database_.commit(std::array{redo.finish()});
+  }
+
   // It reads on to the commit after the last one wanted, for the changes to the accounts between
   // the two, but not past `latest`.
   void roll_forward(const ArchiveReader& archive, CommitId from, WallTime latest,
@@ -268,6 +282,7 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
 
   Restorer restorer(options.folder, backup.manifest(), until);
   restorer.copy_pages(backup, progress);
+  restorer.copy_owners(backup);
   if (archive) {
     const auto* time = options.until ? std::get_if<WallTime>(&*options.until) : nullptr;
     restorer.roll_forward(*archive, backup.commit(), time != nullptr ? *time : WallTime::max(),

@@ -246,6 +246,7 @@ Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
   Manifest manifest{view.inventory(/*credentials=*/true)};
   const protocol::BackupDate date = view.note_backup(protocol::BackupStage::begun);
   manifest.taken = date.time;
+  const std::vector<ExtentOwners> owners = client.owners(/*known=*/true).known;
   copier.copy_revisions(client, manifest.inventory.commit);
   copier.despite_bad_reads([&] { copier.copy(view, manifest.inventory); });
   manifest.page_files = copier.finish();
@@ -255,6 +256,7 @@ Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
   file.add(date.epoch);
   file.add(copier.revisions());
   file.add(copier.left_out());
+  for (const ExtentOwners& of_extent : owners) file.add(of_extent);
   file.seal();
   // The name marks a whole backup, which no later one clears away.
   folder.expect({manifest_name});

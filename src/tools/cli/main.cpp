@@ -11,6 +11,7 @@
 #include "cli/config_file.hpp"
 #include "cli/exit_codes.hpp"
 #include "cli/folder_commands.hpp"
+#include "cli/grant_commands.hpp"
 #include "cli/invitations.hpp"
 #include "cli/literal_arguments.hpp"
 #include "cli/local_cluster.hpp"
@@ -65,6 +66,10 @@ struct Arguments {
   std::optional<std::string> revision;
   ChangesWanted changes;
   bool in_parts = false;
+
+  NamedGrant grant;
+  std::optional<std::string> grantee;
+  std::vector<std::string> accounts;
 };
 
 CLI::App& folder_command(CLI::App& parent, const char* name, const char* help, Arguments& args) {
@@ -208,7 +213,7 @@ void add_user_commands(CLI::App& app, Arguments& args) {
 
   auto& adding = folder_command(user, "add", "Add an account and print its URL", args);
   adding.add_option("NAME", args.account, "The account")->required();
-  adding.add_option("--role", args.role, "read-only, read-write or administrator")
+  adding.add_option("--role", args.role, "limited, read-only, read-write or administrator")
       ->option_text("ROLE=" + args.role);
   add_address_option(adding, args);
   adding.callback(
@@ -221,6 +226,46 @@ void add_user_commands(CLI::App& app, Arguments& args) {
   auto& revoking = folder_command(user, "revoke", "Remove an account and end its sessions", args);
   revoking.add_option("NAME", args.account, "The account")->required();
   revoking.callback([&] { revoke_user(member_within(args.folder), args.account); });
+}
+
+void add_grant_commands(CLI::App& app, Arguments& args) {
+  auto& giving = client_command(app, "grant", "Give a limited account or a group a right", args);
+  auto& taking = client_command(app, "ungrant", "Take such a right away", args);
+  for (CLI::App* command : {&giving, &taking}) {
+    command->add_option("WHO", args.grant.who, "The account or group")->required();
+    command->add_option("RIGHT", args.grant.right, "read, add or write")->required();
+    command->add_option("FILE", args.grant.file, "The file that the right is to");
+    command->add_option("--index", args.grant.index, "An index, instead of a file")
+        ->option_text("NAME");
+  }
+  giving.callback([&] { grant(args.target, args.grant); });
+  taking.callback([&] { ungrant(args.target, args.grant); });
+
+  auto& listing = client_command(app, "grants", "List who has been granted what", args);
+  listing.add_option("WHO", args.grantee, "Only this group's, or this account's and its groups'");
+  listing.add_flag("--json", args.json, "Print them as JSON");
+  listing.callback([&] { list_grants(args.target, args.grantee, args.json); });
+}
+
+void add_group_commands(CLI::App& app, Arguments& args) {
+  CLI::App& group =
+      *app.add_subcommand("group", "Keep groups of limited accounts, to grant rights to");
+  group.require_subcommand(1);
+  auto& adding = client_command(group, "add", "Add accounts to a group, which may be new", args);
+  auto& removing = client_command(group, "remove", "Take accounts out of a group", args);
+  auto& dropping = client_command(group, "drop", "Drop a group, with its grants", args);
+  for (CLI::App* command : {&adding, &removing, &dropping}) {
+    command->add_option("GROUP", args.name, "The group")->required();
+  }
+  adding.add_option("ACCOUNT", args.accounts, "Limited accounts");
+  removing.add_option("ACCOUNT", args.accounts, "Its members")->required();
+  adding.callback([&] { add_to_group(args.target, args.name, args.accounts); });
+  removing.callback([&] { remove_from_group(args.target, args.name, args.accounts); });
+  dropping.callback([&] { drop_group(args.target, args.name); });
+
+  auto& listing = client_command(group, "list", "List the groups and their members", args);
+  listing.add_flag("--json", args.json, "Print them as JSON");
+  listing.callback([&] { list_groups(args.target, args.json); });
 }
 
 void add_archive_commands(CLI::App& app, Arguments& args) {
@@ -495,6 +540,8 @@ void run(int argc, char** argv) {
   app.require_subcommand(0, 1);
   add_server_commands(app, args);
   add_user_commands(app, args);
+  add_grant_commands(app, args);
+  add_group_commands(app, args);
   add_archive_commands(app, args);
   add_cluster_commands(app, args);
   add_client_commands(app, args);

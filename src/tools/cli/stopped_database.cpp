@@ -58,6 +58,7 @@ StoppedDatabase::StoppedDatabase(Folder folder, Descriptor turn)
 
 AccountAnswer StoppedDatabase::carry_out(const AccountRequest& request) {
   if (request.kind == AccountRequest::Kind::add) folder_.require_keys_of(accounts_);
+  if (const auto refusal = refusal_of(request, accounts_)) refusal->raise();
   const auto record = record_for(request, accounts_, folder_.keys());
   if (record && request.kind == AccountRequest::Kind::change_archive)
     consult_archive_before_leaving();

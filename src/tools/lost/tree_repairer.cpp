@@ -258,8 +258,9 @@ void TreeRepairer::discard(std::span<const Node> nodes) {
 
 // Level by level, each run of the lowest pieces gets branches above it.
 void TreeRepairer::build(PageId root, Pieces pieces) {
+  const tree::Tree tree(update_, root);
   if (pieces.empty()) {
-    pieces.push_back({.page = update_.fresh_page(tree_file)});
+    pieces.push_back({.page = tree.fresh_node()});
     tree::Leaf{.page = pieces.front().page}.save(update_);
     gaps_.push_back({root});
   }
@@ -269,7 +270,6 @@ void TreeRepairer::build(PageId root, Pieces pieces) {
     for (const Node& node : run) children.push_back({node.low, node.page});
     return children;
   };
-  const tree::Tree tree(update_, root);
   const unsigned top = std::ranges::max(pieces, {}, &Node::level).level;
   for (unsigned level = 0; level < top; ++level) {
     Pieces raised;
@@ -280,7 +280,7 @@ void TreeRepairer::build(PageId root, Pieces pieces) {
         raised.push_back(*next++);
         continue;
       }
-      const PageId page = update_.fresh_page(tree_file);
+      const PageId page = tree.fresh_node();
       raised.push_back({page, level + 1, next->low});
       for (const auto& more :
            tree::spread(tree, page, level + 1, children_of({next, end}), false)) {

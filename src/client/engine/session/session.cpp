@@ -50,6 +50,10 @@ struct ExpectedReply {
   Reply operator()(const ListRevisions& /*request*/) const { return Revisions{}; }
   Reply operator()(const JoinRevision& /*request*/) const { return Joined{}; }
   Reply operator()(const Compare& /*request*/) const { return Differences{}; }
+  Reply operator()(const RightsRequest& request) const { return std::visit(*this, request); }
+  Reply operator()(const ChangeGrants& /*request*/) const { return GrantsChanged{}; }
+  Reply operator()(const ListGrants& /*request*/) const { return Grants{}; }
+  Reply operator()(const AskOwners& /*request*/) const { return Owners{}; }
   Reply operator()(const auto& /*request*/) const { return Done{}; }
 };
 
@@ -60,6 +64,7 @@ Session::Session(PageCache& cache, const Welcome& welcome, Time greeted)
       id_(welcome.session),
       id_key_(welcome.id_key),
       server_(welcome.release),
+      limited_tag_(welcome.limited_tag),
       read_lease_(welcome.read_lease),
       session_lease_(welcome.session_lease),
       witness_(welcome.state),

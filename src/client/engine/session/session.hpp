@@ -51,6 +51,8 @@ class Session {
  public:
   // The Hello was sent at `greeted`.
   Session(PageCache& cache, const protocol::Welcome& welcome, Time greeted);
+
+  [[nodiscard]] std::optional<std::uint64_t> limited_tag() const { return limited_tag_; }
   // Fails every open transaction and call (C12).
   void end(const protocol::Failure& why);
   // The same, leaving the cache as it is.
@@ -177,6 +179,7 @@ class Session {
   std::uint64_t id_;
   sequences::Key id_key_;
   protocol::Release server_;
+  std::optional<std::uint64_t> limited_tag_;
   Duration read_lease_;
   Duration session_lease_;
   protocol::Witness witness_;

@@ -167,6 +167,11 @@ class Work {
   void adopt(ObjectId id);
   // An empty page that nobody else will be given.
   [[nodiscard]] PageId fresh_page(FileId file) { return open_page(file).page; }
+  // Likewise, for a tree's node, a chunk or an upload's record, which the commit gives to `owner`.
+  [[nodiscard]] PageId fresh_page(Owner owner);
+  void name_owner(OwnerOrder order);
+  // Nothing unless the account is limited.
+  [[nodiscard]] std::optional<std::uint64_t> limited_tag();
   // The history's, once a fresh page has been taken.
   [[nodiscard]] Serial id_origin();
   [[nodiscard]] FileId new_file();

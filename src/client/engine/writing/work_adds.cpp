@@ -1,11 +1,17 @@
 // How a Work adds to objects without reading them. The server refuses a commit whose add misses its
 // object, so what the client knows of an object's size is only a hint.
+#include <strake/errors.hpp>
+
 #include "engine/writing/work.hpp"
 
 namespace strake::client {
 namespace {
 
 constexpr std::size_t most_sizes_remembered = 65536;
+// Stands for the size of an object that the account may not read. The server alone can judge those.
+constexpr std::size_t unknown_size = limits::stored_object + 1;
+// After so many reruns, such an object is taken to be one that only a write can add to.
+constexpr std::uint32_t most_blind_reruns = 3;
 
 }  // namespace
 
@@ -15,12 +21,15 @@ bool Work::add(ObjectId id, std::uint64_t offset, std::uint64_t amount) {
   const Adds adds(earlier != nullptr ? earlier->bytes.bytes() : Bytes());
   const bool too_wide =
       pages_added_to_.size() == limits::pages_added_to && !pages_added_to_.contains(page_of(id));
-  if (adds.is_full() || too_wide || std::ranges::count(lost_writes_, id) > 0 ||
-      reader_.has_locked(id)) {
-    return false;
-  }
+  if (adds.is_full() || too_wide) return false;
+  const bool lost = std::ranges::count(lost_writes_, id) > 0;
+  // With the object locked, a write is the cheaper. But a limited account may have no right to one.
+  if ((lost || reader_.has_locked(id)) && !limited_tag()) return false;
   const std::size_t size = size_for_adding(id);
-  if (size < Adds::integer_size || offset > size - Adds::integer_size) {
+  const protocol::Begin& begin = participant_.footprint().begin;
+  const bool keeps_missing =
+      size == unknown_size && begin.last_loss == id && begin.retries >= most_blind_reruns;
+  if (size < Adds::integer_size || offset > size - Adds::integer_size || keeps_missing) {
     const Lock lock = participant_.lock();
     client_.sizes_for_adding_.erase(id);
     return false;
@@ -40,11 +49,17 @@ std::size_t Work::size_for_adding(ObjectId id) {
   if (client_.claimed_.knows(id)) return 0;  // A claim keeps a digest, and so needs the sum.
   if (const std::size_t* size = find_in(sizes, id)) return *size;
   lock.unlock();
-  const std::optional<Object> object = peek(id);
-  if (!object || object->kind != Kind::plain) return 0;
+  std::size_t size = 0;
+  try {
+    const std::optional<Object> object = peek(id);
+    if (!object || object->kind != Kind::plain) return 0;
+    size = object->bytes.size();
+  } catch (const Denied&) {
+    size = unknown_size;
+  }
   lock.lock();
   if (sizes.size() == most_sizes_remembered) sizes.clear();
-  return sizes[id] = object->bytes.size();
+  return sizes[id] = size;
 }
 
 std::optional<Object> Work::find_sum(ObjectId id, const WriteSet::Write& write) {

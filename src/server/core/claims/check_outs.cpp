@@ -338,7 +338,7 @@ std::optional<Failure> CheckOuts::lost_among(std::span<const CheckOutNumber> rel
 
 std::optional<Failure> CheckOuts::plan(const Session& session, const protocol::TakeCheckOut& take,
                                        After& after) const {
-  if (session.peer.role == Role::read_only) return read_only_account();
+  if (!may_write(session.peer.role)) return read_only_account();
   if (table_.find(take.number) != nullptr) {
     return Failure{Cause::conflict, "another check-out has drawn the same number; run this again"};
   }

@@ -5,8 +5,9 @@
 
 namespace strake::core {
 
-// Takes one change of the accounts at a time to the log. A revocation follows every commit of its
-// account, whose sessions have ended by then, but are told why only once it is durable.
+// Takes one change of the accounts at a time to the log. A record follows every commit of the
+// accounts that it revokes or takes a right from. Their sessions have ended by then, but are told
+// why only once it is durable.
 class AccountChanger {
  public:
   using Done = std::function<void(Admission)>;
@@ -14,8 +15,9 @@ class AccountChanger {
   AccountChanger(Sessions& sessions, Committer& committer)
       : sessions_(sessions), committer_(committer) {}
 
-  // The store has admitted the record, and the `ended` sessions are closed.
-  void begin(AccountRecord record, std::span<Session* const> ended, Done done);
+  // The store has admitted the record, and the `ended` sessions, those of `losers`, are closed.
+  void begin(AccountRecord record, std::vector<std::string> losers, std::span<Session* const> ended,
+             Done done);
   // After the committer has been told.
   void on_forced(LogPosition through);
 
@@ -26,6 +28,7 @@ class AccountChanger {
   };
   struct Change {
     AccountRecord record;
+    std::vector<std::string> losers;
     std::vector<Connection> ended;
     Done done;
     std::optional<LogPosition> position;

@@ -56,7 +56,7 @@ Committer::Committer(const Settings& settings, const Collaborators& parts, Time 
 
 bool Committer::add_part(Transaction& transaction, Redo part, Time now) {
   std::optional<Failure> failure =
-      refusal_of_part(transaction.owner, transaction, part, space_, claims_);
+      refusal_of_part(transaction.owner, transaction, part, space_, claims_, store_);
   const auto abort = [this](Transaction& other, const Failure& why) {
     transactions_.abort(other, why);
   };

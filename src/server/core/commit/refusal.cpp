@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "core/commit/add_check.hpp"
+#include "core/rights/owner_rules.hpp"
 #include "model/revision.hpp"
 
 namespace strake::core {
@@ -31,8 +32,8 @@ std::optional<Failure> refusal_of_orders(const PageRedo& redo, Role role, const 
 
 std::optional<Failure> refusal_of_part(const Session& writer, const Transaction& transaction,
                                        const Redo& part, const SpaceMap& space,
-                                       const ClaimTable& claims) {
-  if (part.size() > 0 && writer.peer.role == Role::read_only) return read_only_account();
+                                       const ClaimTable& claims, const Store& store) {
+  if (part.size() > 0 && !may_write(writer.peer.role)) return read_only_account();
   if (transaction.redo_bytes + part.size() > limits::transaction_redo + limits::upload_tails) {
     return Failure{Cause::limit_exceeded, fmt::format("a transaction may write {} MiB; split it up",
                                                       limits::transaction_redo / limits::mib)};
@@ -50,6 +51,11 @@ std::optional<Failure> refusal_of_part(const Session& writer, const Transaction&
   }
   for (const PageRedo& redo : part.pages()) {
     if (auto refused = refusal_of_orders(redo, writer.peer.role, space)) return refused;
+  }
+  if (transaction.phase != Transaction::Phase::running) {  // This is its last part.
+    if (auto refused =
+            refusal_of_owners(writer.peer.role, transaction.parts, part, space, store.owners()))
+      return refused;
   }
   // Before its locks can overrule the claim's holder.
   return claim_against(part, writer.id, claims);

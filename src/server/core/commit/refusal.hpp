@@ -10,7 +10,7 @@ namespace strake::core {
 [[nodiscard]] std::optional<Failure> refusal_of_part(const Session& writer,
                                                      const Transaction& transaction,
                                                      const Redo& part, const SpaceMap& space,
-                                                     const ClaimTable& claims);
+                                                     const ClaimTable& claims, const Store& store);
 
 // A claim or check-out that keeps the writer from one of the objects that `part` changes.
 [[nodiscard]] std::optional<Failure> claim_against(const Redo& part, SessionId writer,

@@ -51,6 +51,9 @@ class HostServices {
   // For a backup that is beginning, given the store's accounts if it has any. Throws Error.
   [[nodiscard]] virtual protocol::Credentials credentials(
       const std::optional<Accounts>& accounts) = 0;
+  // Waits until the change is durable, and then for `lease`. Gives GrantsChanged or a Failure.
+  [[nodiscard]] virtual protocol::Reply change_grants(const GrantChange& change,
+                                                      Duration lease) = 0;
   [[nodiscard]] virtual std::chrono::system_clock::time_point time_of_day() const = 0;
   // A backup is about to take its snapshot.
   virtual void before_backup() = 0;

@@ -25,6 +25,11 @@ void answer(const Exchange& exchange, const protocol::TakePages& take) {
       return core.sessions.reply(
           requester, Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
     }
+    if (Session& taker = *core.sessions.find(requester.session);
+        taker.access && is_system(fresh->file)) {
+      taker.unnamed_pages.add(boost::icl::interval<PageId>::closed(
+          fresh->run.first, fresh->run.first + (fresh->run.count - 1)));
+    }
     std::set<ExtentIndex> changed;
     if (fresh->run.count > 0) changed.insert(extent_of(fresh->run.first));
     for (const protocol::Vacancy& vacancy : fresh->vacancies)

@@ -3,6 +3,22 @@
 #include "core/requests/requests.hpp"
 
 namespace strake::core {
+namespace {
+
+// A limited account sees its own check-outs whole, and of others only what it may read.
+void hide_forbidden(protocol::CheckOuts& list, const Rights& rights, const std::string& account) {
+  for (protocol::CheckedOut& check_out : list.all) {
+    if (check_out.account == account) continue;
+    std::erase_if(check_out.files, [&](FileId file) { return !may_read(&rights, file); });
+    std::erase_if(check_out.objects,
+                  [&](protocol::ObjectRun run) { return !may_read(&rights, page_of(run.first)); });
+  }
+  std::erase_if(list.all, [&](const protocol::CheckedOut& check_out) {
+    return check_out.account != account && check_out.files.empty() && check_out.objects.empty();
+  });
+}
+
+}  // namespace
 
 void answer(const Exchange& exchange, protocol::TakeClaim& take) {
   const auto& [core, session, requester, now] = exchange;
@@ -39,9 +55,11 @@ void answer(const Exchange& exchange, protocol::ListCheckOuts /*list*/) {
   if (const auto failure = core.check_outs.why_unknown()) return exchange.reply(*failure);
   std::vector<CheckOutTable::Entry> entries;
   for (const auto& [slot, entry] : core.check_out_table.all()) entries.push_back(entry);
-  auto copy = [entries = std::move(entries)](Store& /*unused*/, HostServices* /*unused*/) {
+  auto copy = [entries = std::move(entries), rights = exchange.shared_rights(),
+               account = session.peer.account](Store& /*unused*/, HostServices* /*unused*/) {
     protocol::CheckOuts list;
     for (const auto& entry : entries) list.all.push_back(*entry);
+    if (rights) hide_forbidden(list, *rights, account);
     return list;
   };
   core.committer.when_forced(

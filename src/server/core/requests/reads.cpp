@@ -33,7 +33,8 @@ void answer(const Exchange& exchange, protocol::Fetch& fetch) {
   for (protocol::PageRequest& request : fetch.pages) {
     if (request.objects.empty()) continue;
     Wish& wish = wishes.all.emplace_back(Wish{.page = request.page, .read = &request.objects});
-    if (exchange.may_write() && (fetch.for_update || core.contested.has_any(request.page))) {
+    if ((fetch.for_update || core.contested.has_any(request.page)) &&
+        exchange.may_write(request.page)) {
       ObjectSet writes = to_lock_for_writing(exchange, *transaction, request, fetch.for_update);
       // An X lock that could never be used must not overrule a claim's holder.
       if (!writes.empty() && !core.claims.obstacle(session.id, request.page, writes)) {

@@ -49,6 +49,9 @@ void answer(const Exchange& exchange, protocol::BackupFinished backup);
 void answer(const Exchange& exchange, const protocol::CheckChunks& chunks);
 void answer(const Exchange& exchange, protocol::AskAside ask);
 
+// rights.cpp
+void answer(const Exchange& exchange, const protocol::RightsRequest& request);
+
 // unknown.cpp
 void answer(const Exchange& exchange, const protocol::UnknownRequest& unknown);
 

@@ -38,7 +38,7 @@ class RevisionRequests : private Exchange {
     if (!from || !to) {
       return reply(Failure{Cause::snapshot_expired, "a view that was being compared has ended"});
     }
-    Comparison comparison{*from, *to, request.what};
+    Comparison comparison{*from, *to, request.what, shared_rights()};
     const auto* objects = std::get_if<protocol::Compare::Objects>(&request.what);
     std::optional<FileId> file = objects != nullptr ? objects->file : std::nullopt;
     require(!file || !is_system(*file), "it compares the library's own objects");

@@ -104,6 +104,7 @@ class Comparer {
     const CommitNumber since = listing != nullptr ? listing->since : earlier.commit();
     for (PageId page = pages.first; page - pages.first < pages.count; ++page) {
       if (store_.head(page) <= since || store_.version(page, later) <= since) continue;
+      if (!may_read(job_.rights.get(), page)) continue;
       if (!has_room_for(page)) return false;
       if (listing != nullptr) {
         found_.pages.push_back(page);
@@ -152,7 +153,8 @@ class Comparer {
   void compare_objects(PageId page, FileId file, const Page& from, const Page& to) {
     for_each_difference(from, to, [&](Serial serial, const Stored& before, const Stored& after) {
       if (before && after &&
-          have_same_chunks(store_, {job_.from, *before}, {job_.to, *after}, read_bytes_)) {
+          have_same_chunks(store_, job_.rights.get(), {job_.from, *before}, {job_.to, *after},
+                           read_bytes_)) {
         return;
       }
       using enum Difference::Kind;

@@ -1,4 +1,5 @@
 #pragma once
+#include "core/rights/access.hpp"
 #include "protocol/replies.hpp"
 #include "store/store.hpp"
 
@@ -14,8 +15,9 @@ struct Comparison {
   Snapshot from;
   Snapshot to;
   decltype(protocol::Compare::what) what;
-  std::vector<Stretch> stretches;  // Ascending.
-  std::optional<PageId> next;      // Where any others begin.
+  std::shared_ptr<const Rights> rights;  // Null unless the account is limited.
+  std::vector<Stretch> stretches;        // Ascending.
+  std::optional<PageId> next;            // Where any others begin.
 };
 
 // It reads only the pages that were written between the two, and stops early if there is much to

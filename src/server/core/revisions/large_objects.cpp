@@ -5,8 +5,14 @@
 namespace strake::core {
 namespace {
 
-// Empty if their list is damaged.
-std::vector<PageId> chunks_of(Store& store, const Snapshot& state, const Stub& stub) {
+bool may_read_all(const Rights* rights, std::span<const PageId> pages) {
+  return std::ranges::all_of(pages, [&](PageId page) { return may_read(rights, page); });
+}
+
+// Empty if their list is damaged, or one is forbidden.
+std::vector<PageId> chunks_of(Store& store, const Rights* rights, const Snapshot& state,
+                              const Stub& stub) {
+  if (!may_read_all(rights, stub.pages)) return {};
   if (Stub::is_direct(stub.size)) return stub.pages;
   std::vector<PageId> chunks;
   for (const Page& page : store.read(stub.pages, state, /*bulk=*/true)) {
@@ -15,14 +21,15 @@ std::vector<PageId> chunks_of(Store& store, const Snapshot& state, const Stub& s
          rest = rest.subspan(sizeof(PageId)))
       chunks.push_back(load<PageId>(rest.data()));
   }
-  return chunks;
+  return may_read_all(rights, chunks) ? chunks : std::vector<PageId>();
 }
 
 // A small object is stored as a stub too, if its page is crowded.
-bool is_its_one_chunk(Store& store, Bytes small, const ObjectVersion& other,
+bool is_its_one_chunk(Store& store, const Rights* rights, Bytes small, const ObjectVersion& other,
                       std::size_t& read_bytes) {
   const auto stub = Stub::direct(other.object);
   if (!stub || stub->size != small.size() || stub->pages.size() != 1) return false;
+  if (!may_read(rights, stub->pages.front())) return false;
   const Page page = store.read(stub->pages.front(), other.state, /*bulk=*/true);
   read_bytes += page.size();
   return page.whole() && holds_chunk(page) && std::ranges::equal(page[0].bytes, small);
@@ -30,12 +37,12 @@ bool is_its_one_chunk(Store& store, Bytes small, const ObjectVersion& other,
 
 }  // namespace
 
-bool have_same_chunks(Store& store, const ObjectVersion& one, const ObjectVersion& other,
-                      std::size_t& read_bytes) {
+bool have_same_chunks(Store& store, const Rights* rights, const ObjectVersion& one,
+                      const ObjectVersion& other, std::size_t& read_bytes) {
   if (one.object.kind == Kind::plain)
-    return is_its_one_chunk(store, one.object.bytes, other, read_bytes);
+    return is_its_one_chunk(store, rights, one.object.bytes, other, read_bytes);
   if (other.object.kind == Kind::plain)
-    return is_its_one_chunk(store, other.object.bytes, one, read_bytes);
+    return is_its_one_chunk(store, rights, other.object.bytes, one, read_bytes);
   if (one.object.kind != Kind::stub || other.object.kind != Kind::stub) return false;
   const auto stub = Stub::read(one.object.bytes);
   const auto other_stub = Stub::read(other.object.bytes);
@@ -49,9 +56,9 @@ bool have_same_chunks(Store& store, const ObjectVersion& one, const ObjectVersio
     return page.whole() && other_page.whole() && holds_chunk(page) && holds_chunk(other_page) &&
            std::ranges::equal(page[0].bytes, other_page[0].bytes);
   };
-  const std::vector<PageId> chunks = chunks_of(store, one.state, *stub);
+  const std::vector<PageId> chunks = chunks_of(store, rights, one.state, *stub);
   return !chunks.empty() &&
-         std::ranges::equal(chunks, chunks_of(store, other.state, *other_stub), same);
+         std::ranges::equal(chunks, chunks_of(store, rights, other.state, *other_stub), same);
 }
 
 }  // namespace strake::core

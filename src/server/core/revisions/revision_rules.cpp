@@ -32,7 +32,7 @@ std::optional<Failure> lack_of_room(const std::string& account, const RevisionLi
 
 std::optional<Failure> refusal_to_create(const Revision& wanted, const Peer& peer,
                                          const RevisionList& list) {
-  if (peer.role == Role::read_only) return read_only_account();
+  if (!writes_everything(peer.role)) return read_only_account();
   for (const RevisionInfo& info : list.all) {
     if (info.revision.name == wanted.name) {
       return Failure{

@@ -16,6 +16,7 @@ using protocol::Failure;
 using protocol::Key;
 using protocol::MessageNumber;
 
+class Access;
 struct Transaction;
 
 // Sends what has been posted to a session's mailbox.
@@ -65,6 +66,7 @@ struct Session {
 
   SessionId id = 0;
   Peer peer;
+  std::shared_ptr<const Access> access;  // Null unless the account is limited.
   std::string label;
   protocol::Release release;                  // Of its client's library.
   std::shared_ptr<coherence::Holder> holder;  // The part that other threads share.
@@ -94,6 +96,8 @@ struct Session {
   HashSet<std::uint64_t> fenced;
   std::size_t own_fences = 0;
   HashMap<std::string, std::size_t> others_fences;  // By the account that asked.
+
+  boost::icl::interval_set<PageId> unnamed_pages;  // If it is limited: see UnnamedPages.
 };
 
 // Who a session is, for other users' error messages.

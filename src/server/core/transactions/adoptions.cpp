@@ -38,7 +38,7 @@ SmallVector<Session*, 4> Adoptions::holders_of(PageId page) const {
 std::optional<Failure> Adoptions::refusal(const Transaction& adopter,
                                           std::span<const PageObjects> adopted, Time now) {
   const Peer& peer = sessions_.find(adopter.session)->peer;
-  if (peer.role == Role::read_only) return read_only_account();
+  if (!may_write(peer.role)) return read_only_account();
   std::size_t weight = weights_[peer.account];
   for (const PageObjects& part : adopted) {
     if (part.objects.empty()) continue;

@@ -5,6 +5,8 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "accounts/grant_request.hpp"
+#include "core/rights/catalogue_names.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "net/threads.hpp"
 
@@ -28,17 +30,31 @@ AccountService::AccountService(const Folder& folder, const Store& store, Account
       active_accounts_(std::move(accounts)),
       imported_(store.accounts().has_value()),
       thread_(net::start_thread("strake-accounts",
-                                [this, &alarm] { alarm.guard([this] { run(); }); })) {}
+                                [this, &alarm] { alarm.guard([this] { run(); }); })) {
+  server_health_.set_grant_changer([this](const GrantChange& change) {
+    const auto promise = std::make_shared<std::promise<protocol::Reply>>();
+    auto outcome = promise->get_future();
+    add_job([this, change, promise] { promise->set_value(carry_out(change)); });
+    return outcome;
+  });
+}
 
 AccountService::~AccountService() {
+  server_health_.set_grant_changer(nullptr);
   const MutexLock lock(mutex_);
   stopping_ = true;
   changed_.notify_one();
 }
 
 void AccountService::submit(AccountRequest request, Reply reply) {
+  add_job([this, request = std::move(request), reply = std::move(reply)] {
+    reply(carry_out(request));
+  });
+}
+
+void AccountService::add_job(Job job) {
   const MutexLock lock(mutex_);
-  jobs_.push_back({std::move(request), std::move(reply)});
+  jobs_.push_back(std::move(job));
   changed_.notify_one();
 }
 
@@ -46,8 +62,9 @@ void AccountService::run() {
   try {
     while (!stopping_) {
       tend_archive();
+      tend_names();
       if (const auto job = next_job()) {
-        job->reply(carry_out(job->request));
+        (*job)();
       } else if (!stopping_) {
         import_accounts();
         check_keys();
@@ -72,6 +89,7 @@ CommandReply AccountService::carry_out(const AccountRequest& request) {
   if (of_archive && archive_.is_outdated()) {
     return protocol::Failure{protocol::Cause::not_primary, "it is changing its archive"};
   }
+  if (auto refusal = refusal_of(request, active_accounts_.accounts())) return *refusal;
   const auto record = revoked_salts_.contains(request.salt)
                           ? std::nullopt
                           : record_for(request, active_accounts_.accounts(), folder_.keys());
@@ -88,6 +106,34 @@ CommandReply AccountService::carry_out(const AccountRequest& request) {
     answer.unarchived = archive_.await_archive(active_accounts_.accounts().revision);
   }
   return answer;
+}
+
+protocol::Reply AccountService::carry_out(const GrantChange& change) {
+  std::optional<AccountRecord> record;
+  try {
+    record = record_for(change, active_accounts_.accounts());
+  } catch (const NotFound& error) {
+    return protocol::Failure{protocol::Cause::not_found, error.what()};
+  } catch (const AlreadyExists& error) {
+    return protocol::Failure{protocol::Cause::already_exists, error.what()};
+  } catch (const Misuse& error) {
+    return protocol::Failure{protocol::Cause::misuse, error.what()};
+  }
+  if (record) {
+    if (!import_accounts() || !log(*record)) return no_room_for_accounts();
+    const Grant* grant = grant_in(change);
+    spdlog::info("{}",
+                 describe(change, grant != nullptr ? host_.names().describe(grant->resource) : ""));
+  }
+  return protocol::GrantsChanged{record.has_value(),
+                                 archive_.await_archive(active_accounts_.accounts().revision)};
+}
+
+// So that a denial, which cannot wait for the disk, has the name of its file.
+void AccountService::tend_names() {
+  const auto is_limited = [](const auto& entry) { return entry.second.role == Role::limited; };
+  if (std::ranges::any_of(active_accounts_.accounts().by_name, is_limited))
+    host_.names().read_ahead();
 }
 
 bool AccountService::import_accounts() {

@@ -13,9 +13,9 @@
 
 namespace strake::server {
 
-// Carries out the requests of `strake user` in turn, on a thread of its own: it has the core log
-// each change, and waits until that is durable. In between it watches the file of keys for damage,
-// which would stop the next start, and logs an archive that a start has named.
+// Carries out the requests of `strake user` and `strake grant` in turn, on a thread of its own: it
+// has the core log each change, and waits until that is durable. In between it watches the file of
+// keys for damage, which would stop the next start, and logs an archive that a start has named.
 class AccountService {
  public:
   using Reply = std::function<void(CommandReply)>;
@@ -32,20 +32,20 @@ class AccountService {
   void submit(AccountRequest request, Reply reply);
 
  private:
-  struct Job {
-    AccountRequest request;
-    Reply reply;
-  };
+  using Job = std::function<void()>;
   struct Stopped {};
 
+  void add_job(Job job);
   void run();
   [[nodiscard]] std::optional<Job> next_job();
   [[nodiscard]] CommandReply carry_out(const AccountRequest& request);
+  [[nodiscard]] protocol::Reply carry_out(const GrantChange& change);
   // Both say whether the disk had room, and throw Stopped.
   bool import_accounts();
   [[nodiscard]] bool log(const AccountRecord& record);
   void check_keys();
   void tend_archive();
+  void tend_names();
 
   const Folder& folder_;
   ServiceHost& host_;

@@ -55,6 +55,7 @@ class ServiceHost final : private serving::Host {
   void admit(IncomingClient incoming_client, const protocol::Hello& hello, std::size_t seats);
   // See Core::change_accounts().
   void change_accounts(AccountRecord record, std::function<void(Admission)> done);
+  [[nodiscard]] core::CatalogueNames& names() { return service_.names(); }
   void on_forced(Forced forced);
   // As JSON. Nothing if the core has not answered in that time.
   [[nodiscard]] std::optional<std::string> status(Duration patience);

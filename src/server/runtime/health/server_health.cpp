@@ -68,6 +68,24 @@ void ServerHealth::set_client_reporter(std::function<void(core::HostReport&)> re
   client_reporter_ = std::move(reporter);
 }
 
+void ServerHealth::set_grant_changer(GrantChanger changer) {
+  const MutexLock lock(mutex_);
+  grant_changer_ = std::move(changer);
+}
+
+protocol::Reply ServerHealth::change_grants(const GrantChange& change, Duration lease) try {
+  std::future<protocol::Reply> outcome;
+  if (const MutexLock lock(mutex_); grant_changer_) outcome = grant_changer_(change);
+  if (!outcome.valid()) throw std::future_error(std::future_errc::no_state);
+  protocol::Reply reply = outcome.get();
+  // One that changed nothing may be repeating a request whose answer was lost.
+  if (std::holds_alternative<protocol::GrantsChanged>(reply)) std::this_thread::sleep_for(lease);
+  return reply;
+} catch (const std::future_error&) {
+  return protocol::Failure{protocol::Cause::unavailable,
+                           "the server is starting or stopping; repeat the command"};
+}
+
 core::HostReport ServerHealth::report() {
   core::HostReport report = what_was_told();
   if (addition_) addition_(report);

@@ -1,5 +1,6 @@
 #pragma once
 #include <functional>
+#include <future>
 #include <map>
 
 #include "base/mutex.hpp"
@@ -25,6 +26,11 @@ class ServerHealth final : public core::HostServices {
 
   // While it is set, this adds what is known of the clients' connections to each report.
   void set_client_reporter(std::function<void(core::HostReport&)> reporter);
+
+  // While it is set, this passes on each change to the grants. It must not wait.
+  using GrantChanger = std::function<std::future<protocol::Reply>(const GrantChange&)>;
+  void set_grant_changer(GrantChanger changer);
+  [[nodiscard]] protocol::Reply change_grants(const GrantChange& change, Duration lease) override;
 
   void on_flush(Duration took);
 
@@ -67,6 +73,7 @@ class ServerHealth final : public core::HostServices {
   std::function<void(core::HostReport&)> client_reporter_ STRAKE_GUARDED_BY(measuring_);
 
   Mutex mutex_;
+  GrantChanger grant_changer_ STRAKE_GUARDED_BY(mutex_);
   core::HostReport report_ STRAKE_GUARDED_BY(mutex_);
   std::map<Topic, std::string> problems_ STRAKE_GUARDED_BY(mutex_);
   bool last_read_failed_ STRAKE_GUARDED_BY(mutex_) = false;

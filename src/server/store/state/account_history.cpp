@@ -5,7 +5,7 @@ namespace {
 
 // The most that it adds to a whole checkpoint.
 std::uint64_t growth_of(const AccountRecord& record) {
-  const bool revokes = std::holds_alternative<AccountRevoked>(record.change);
+  const bool revokes = takes_rights_away(record);
   return revokes ? sizeof(std::uint64_t) : encoded_size(record);  // The digest of its salt.
 }
 

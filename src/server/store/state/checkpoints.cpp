@@ -7,6 +7,7 @@ namespace strake::storage {
 namespace {
 
 constexpr std::size_t rows_per_entry = 16384;
+constexpr std::size_t owned_extents_per_entry = 256;
 constexpr std::size_t whole_journal_slack = 16 * block_size;
 constexpr std::uint64_t eighths_when_drafting = 3;
 constexpr std::uint64_t eighths_when_overgrown = 4;
@@ -78,6 +79,7 @@ CommitNumber Checkpoints::load() {
   std::ignore = ledger_.take_changed_extents();
   receipts_through_ = ledger_.receipts().newest();
   epochs_ = ledger_.epochs().size();
+  owners_through_ = ledger_.owners().change_count();
   whole_bytes_ = index_.table_extents() * extent_pages * PageTable::row_bytes;
   ledger_.receipts().verify_files();
 
@@ -412,6 +414,13 @@ bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receip
   if (revised != (root.journal_bytes == 0 ? 0 : revisions_through_))
     journal.add(std::move(revisions));
 
+  const auto owners = ledger_.owners().changes_after(root.journal_bytes == 0 ? 0 : owners_through_);
+  for (std::span rest(owners.extents); !rest.empty();) {
+    const auto some = rest.first(std::min(rest.size(), owned_extents_per_entry));
+    journal.add(std::vector(some.begin(), some.end()));
+    rest = rest.subspan(some.size());
+  }
+
   const Receipts& receipts = ledger_.receipts();
   journal.add(ReceiptFiles{receipts.files(), receipts.filed_through()});
   CommitNumber through = std::max(receipts_after, receipts.filed_through());
@@ -426,6 +435,7 @@ bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receip
   root.journal_bytes = *length;
   receipts_through_ = through;
   revisions_through_ = revised;
+  owners_through_ = owners.through;
   epochs_ = epochs.size();
   return true;
 }

@@ -124,6 +124,7 @@ class Checkpoints {
   std::vector<Slabs::Index> dead_slabs_;
   CommitNumber receipts_through_ = 0;
   CommitNumber revisions_through_ = 0;
+  std::uint64_t owners_through_ = 0;
   std::size_t epochs_ = 0;
   std::uint64_t gathered_mends_ = 0;
 

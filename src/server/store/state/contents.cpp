@@ -84,6 +84,9 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
     indexer_.flush(entry, serving, admitted);
   index.aside().note(number, {redos.data(), redos.size()});
   if (order) index.revisions().obey(*order, number);
+  for (const Redo* part : redos) {
+    if (const PageRedo* orders = owner_redo_in(*part)) ledger.owners().obey(*orders);
+  }
 
   for (const Reassembled::Part& each : parts) {
     const Redo& part = each.redo;

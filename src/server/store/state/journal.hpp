@@ -24,7 +24,8 @@ using JournalEntry =
     std::variant<PageRuns, std::vector<ExtentRecord>, std::vector<EpochRecord>,
                  std::vector<SessionRecord>, std::vector<Receipt>, ReceiptFiles,
                  std::vector<DamagedImage>, ReservedType, std::vector<SharedAccountRecord>,
-                 ReservedType, std::vector<KeptImage>, SavedRevisions, AsideImages>;
+                 ReservedType, std::vector<KeptImage>, SavedRevisions, AsideImages,
+                 std::vector<ExtentOwners>>;
 
 [[nodiscard]] std::string journal_name(std::uint64_t number);
 // Keeps room for the next journal. What it holds is of no account.

@@ -31,7 +31,10 @@ bool SessionVerdicts::contains(std::uint64_t sequence) const {
 Ledger::Ledger(Disk& disk, std::uint64_t salt)
     : salt_(salt),
       extents_{{tree_file, system_pages}, {chunk_file, system_pages}},
-      receipts_(disk, salt) {}
+      receipts_(disk, salt) {
+  for (ExtentIndex index = 0; index < system_files; ++index)
+    owners_.note_extent(index, extents_[index]);
+}
 
 void Ledger::add(const Receipt& receipt) {
   const MutexLock lock(mutex_);
@@ -62,6 +65,7 @@ void Ledger::add(const ExtentRecord& record) {
   const MutexLock lock(mutex_);
   if (record.index > extents_.size()) throw Malformed("an extent is missing before this one");
   if (record.index == extents_.size()) extents_.emplace_back();
+  owners_.note_extent(record.index, record.extent);
   if (std::exchange(extents_[record.index], record.extent) != record.extent) {
     changed_extents_[record.index] = record.extent;
   }
@@ -156,8 +160,9 @@ std::uint64_t Ledger::encoded_bytes() const {
   const std::uint64_t receipts = (receipts_.newest() - filed) * sizeof(Receipt) +
                                  receipts_.files().size() * sizeof(ReceiptFile);
   const MutexLock lock(mutex_);
-  return receipts + accounts_.encoded_bytes() + epochs_.size() * sizeof(EpochRecord) +
-         extents_.size() * sizeof(ExtentRecord) + sessions_.size() * encoded_size(SessionRecord{}) +
+  return receipts + accounts_.encoded_bytes() + owners_.encoded_bytes() +
+         epochs_.size() * sizeof(EpochRecord) + extents_.size() * sizeof(ExtentRecord) +
+         sessions_.size() * encoded_size(SessionRecord{}) +
          ranges_ * sizeof(SessionVerdicts::Range);
 }
 

@@ -5,6 +5,7 @@
 #include "model/sequence.hpp"
 #include "store/state/account_history.hpp"
 #include "store/state/packed_ranges.hpp"
+#include "store/state/page_owners.hpp"
 #include "store/state/root.hpp"
 
 namespace strake::storage {
@@ -35,6 +36,7 @@ class Ledger {
 
   void add(const Receipt& receipt);
   void add(const ExtentRecord& record);  // Throws Malformed if indexes skip.
+  void add(const ExtentOwners& saved) { owners_.restore(saved); }
   void add(const EpochRecord& record);
   void add(const LoggedTerm& term);
   void restore(SessionRecord record);  // Throws Malformed if it knows the session.
@@ -52,6 +54,7 @@ class Ledger {
   [[nodiscard]] std::optional<FileId> file_of(PageId page) const;
   [[nodiscard]] Receipts& receipts() { return receipts_; }
   [[nodiscard]] AccountHistory& accounts() { return accounts_; }
+  [[nodiscard]] PageOwners& owners() { return owners_; }
 
   // What it takes in a whole checkpoint, but for the headers of lists.
   [[nodiscard]] std::uint64_t encoded_bytes() const;
@@ -76,6 +79,7 @@ class Ledger {
   std::uint64_t ranges_ STRAKE_GUARDED_BY(mutex_) = 0;
   Receipts receipts_;
   AccountHistory accounts_;
+  PageOwners owners_;
 };
 
 }  // namespace strake::storage

@@ -1,0 +1,98 @@
+#pragma once
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+// What limited accounts may do. Logs, checkpoints and archives store these structs, so a change to
+// one changes those formats.
+namespace strake {
+
+// What a page belongs to, and what a right is to.
+struct Resource {
+  enum class Kind : std::uint8_t {
+    none,    // The page has not been handed out, or its owner is not known.
+    file,    // `id` is the FileId.
+    tree,    // `id` is the root's page. Those of the catalogue are system pages.
+    upload,  // `id` is the tag of a limited uploader, or zero.
+  };
+
+  Kind kind = Kind::none;
+  std::uint64_t id = 0;
+
+  auto operator<=>(const Resource&) const = default;
+};
+
+enum class Right : std::uint8_t { read, add, write };
+
+struct Grant {
+  std::string who;  // An account or a group. No name is both.
+  Resource resource;
+  Right right = Right::read;
+
+  auto operator<=>(const Grant&) const = default;
+};
+
+struct AccountGroup {
+  std::string name;
+  std::vector<std::string> members;  // Sorted.
+
+  bool operator==(const AccountGroup&) const = default;
+};
+
+struct GrantGiven {
+  Grant grant;
+};
+
+// Also takes away `write`, which includes the other two rights.
+struct GrantTaken {
+  Grant grant;
+};
+
+// Makes the group if it is new.
+struct GroupJoined {
+  std::string group;
+  std::vector<std::string> accounts;
+};
+
+struct GroupLeft {
+  std::string group;
+  std::vector<std::string> accounts;
+};
+
+// With its grants.
+struct GroupDropped {
+  std::string group;
+};
+
+using GrantChange = std::variant<GrantGiven, GrantTaken, GroupJoined, GroupLeft, GroupDropped>;
+
+struct Grants {
+  std::vector<Grant> all;            // Sorted.
+  std::vector<AccountGroup> groups;  // Sorted by name.
+
+  void apply(const GrantChange& change);
+  // For an account that is revoked, so that the next to have its name inherits nothing.
+  void forget(const std::string& account);
+  // Null if there is none.
+  [[nodiscard]] const AccountGroup* group(std::string_view name) const;
+  // The account's own, and those of its groups.
+  [[nodiscard]] std::vector<Grant> held_by(const std::string& account) const;
+
+  bool operator==(const Grants&) const = default;
+};
+
+// Whether the change can take a right away from an account.
+[[nodiscard]] bool narrows(const GrantChange& change);
+// Whether whoever has the first right also has the second.
+[[nodiscard]] constexpr bool includes(Right held, Right wanted) {
+  return held == wanted || held == Right::write;
+}
+
+[[nodiscard]] std::string_view name_of(Right right);
+// Throws Misuse.
+[[nodiscard]] Right right_named(std::string_view name);
+
+}  // namespace strake

@@ -1,0 +1,19 @@
+#pragma once
+#include <optional>
+
+#include "store/accounts.hpp"
+
+// What `strake grant`, `ungrant` and `group` ask of a server. Each request is safe to repeat.
+namespace strake {
+
+// The record that carries it out, or nothing if it would change nothing. Throws NotFound,
+// AlreadyExists or Misuse.
+[[nodiscard]] std::optional<AccountRecord> record_for(const GrantChange& change,
+                                                      const Accounts& accounts);
+
+// For the server's log. `resource` says what a grant is on.
+[[nodiscard]] std::string describe(const GrantChange& change, std::string_view resource);
+// Null for a change to a group.
+[[nodiscard]] const Grant* grant_in(const GrantChange& change);
+
+}  // namespace strake

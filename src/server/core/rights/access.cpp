@@ -1,0 +1,98 @@
+#include "core/rights/access.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+namespace strake::core {
+namespace {
+
+using protocol::Cause;
+using protocol::Failure;
+
+constexpr std::uint8_t bit_of(Right right) { return 1U << static_cast<unsigned>(right); }
+
+std::uint8_t bits_within(Right held) {
+  std::uint8_t bits = 0;
+  for (const Right right : {Right::read, Right::add, Right::write}) {
+    if (includes(held, right)) bits |= bit_of(right);
+  }
+  return bits;
+}
+
+// The trees of names, files, indexes and uploads. Other system pages are the server's own.
+bool is_catalogue(std::uint64_t root) {
+  return root >= object_names_root && root <= index_ids_root;
+}
+
+const char* verb_for(Right right) {
+  if (right == Right::read) return "read";
+  return right == Right::add ? "add to objects of" : "change";
+}
+
+}  // namespace
+
+Rights::Rights(std::string account, std::uint64_t tag, std::span<const Grant> held,
+               const storage::PageOwners& owners, CatalogueNames& names)
+    : account_(std::move(account)), tag_(tag), owners_(owners), names_(names) {
+  for (const auto& [who, resource, right] : held) {
+    (resource.kind == Resource::Kind::file ? files_ : indexes_)[resource.id] |= bits_within(right);
+  }
+}
+
+bool Rights::allow(Right right, Resource resource) const {
+  using enum Resource::Kind;
+  if (resource.kind == none) return false;
+  if (resource.kind == upload) return resource.id == tag_;
+  if (resource.kind == tree && is_catalogue(resource.id)) {
+    // The screen lets it change only the keys of the tree of uploads, and no node.
+    return right == Right::read || resource.id == uploads_root;
+  }
+  const RightSet* held = find_in(resource.kind == file ? files_ : indexes_, resource.id);
+  return held != nullptr && (*held & bit_of(right)) != 0;
+}
+
+bool Rights::allow(Right right, PageId page) const {
+  // The null id lies on page 0, which stays empty, and reading it must say NotFound.
+  return allow(right, owners_.resource_of(page)) || (page == 0 && right == Right::read);
+}
+
+bool Rights::allow_writing_any(Resource::Kind kind) const {
+  return std::ranges::any_of(
+      kind == Resource::Kind::file ? files_ : indexes_,
+      [](const auto& entry) { return (entry.second & bit_of(Right::write)) != 0; });
+}
+
+bool Rights::include(const Rights& others) const {
+  const auto covers = [](const auto& own, const auto& theirs) {
+    return std::ranges::all_of(theirs, [&](const auto& entry) {
+      const RightSet* held = find_in(own, entry.first);
+      return held != nullptr && (*held & entry.second) == entry.second;
+    });
+  };
+  return covers(files_, others.files_) && covers(indexes_, others.indexes_);
+}
+
+Failure Rights::denial(Right right, Resource resource) const {
+  using enum Resource::Kind;
+  if (resource.kind == tree && is_catalogue(resource.id)) {
+    return denial("bind global names, or create or drop files and indexes");
+  }
+  const bool can_be_granted =
+      resource.kind == file || (resource.kind == tree && resource.id >= system_pages);
+  return {Cause::denied,
+          fmt::format("the account {} may not {} {}{}", account_, verb_for(right),
+                      names_.describe(resource),
+                      can_be_granted ? "; ask an administrator for `strake grant`" : "")};
+}
+
+Failure Rights::denial(Right right, PageId page) const {
+  return denial(right, owners_.resource_of(page));
+}
+
+Failure Rights::denial(std::string_view action) const {
+  return {Cause::denied,
+          fmt::format("the account {} is limited, and so may not {}", account_, action)};
+}
+
+}  // namespace strake::core

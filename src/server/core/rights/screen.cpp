@@ -1,0 +1,161 @@
+#include "core/rights/screen.hpp"
+
+#include "base/probe.hpp"
+#include "core/rights/write_check.hpp"
+
+namespace strake::core {
+namespace {
+
+using Denial = std::optional<Failure>;
+
+void keep_allowed(const Rights& rights, Right right, std::vector<protocol::PageObjects>& parts) {
+  std::erase_if(parts, [&](const auto& part) { return !rights.allow(right, part.page); });
+}
+
+void screen_begin(const Rights& rights, protocol::Begin& begin) {
+  keep_allowed(rights, Right::read, begin.expected);
+  std::erase_if(begin.reserved,
+                [&](const auto& part) { return !rights.allow(Right::read, part.page); });
+  for (protocol::Reserved& part : begin.reserved) {
+    if (!rights.allow(Right::write, part.page)) part.written = {};
+  }
+  if (!rights.allow(Right::write, page_of(begin.last_loss))) begin.last_loss = {};
+}
+
+// These name no file's contents, or their answers are cut down to what the account may read.
+template <class Request>
+constexpr bool is_harmless = boost::mp11::mp_contains<
+    boost::mp11::mp_list<std::monostate, protocol::Ping, protocol::Goodbye, protocol::Identify,
+                         protocol::Enclose, protocol::AskOutcome, protocol::JoinSnapshot,
+                         protocol::CheckChunks, protocol::AskAside, protocol::ListCheckOuts,
+                         protocol::ListRevisions, protocol::JoinRevision, protocol::UnknownRequest>,
+    Request>::value;
+
+class RequestScreen {
+ public:
+  explicit RequestScreen(const Exchange& exchange)
+      : exchange_(exchange),
+        rights_(*exchange.rights()),
+        unnamed_(exchange.session.unnamed_pages) {}
+
+  template <class Request>
+  Denial operator()(const Request& /*request*/) const {
+    if constexpr (is_harmless<Request>) return std::nullopt;
+    return rights_.denial("see the status, dump the database or administer it");
+  }
+
+  // The reply says which of the pages are forbidden.
+  Denial operator()(protocol::Fetch& fetch) const {
+    for (protocol::PageRequest& request : fetch.pages) {
+      if (!rights_.allow(Right::read, request.page)) request.objects = {};
+    }
+    return std::nullopt;
+  }
+
+  Denial operator()(const protocol::ListPages& list) const { return need(Right::read, list.file); }
+
+  Denial operator()(const protocol::TakePages& take) const {
+    if (!take.file) return rights_.denial("create files");
+    if (!is_system(*take.file)) return need(Right::write, *take.file);
+    const bool of_trees = *take.file == tree_file;
+    if (rights_.allow_writing_any(of_trees ? Resource::Kind::tree : Resource::Kind::file)) {
+      return std::nullopt;
+    }
+    return rights_.denial(of_trees ? "create indexes"
+                                   : "store large objects until it may write a file");
+  }
+
+  Denial operator()(const protocol::TakeSerials& take) const {
+    const SpaceMap& space = exchange_.core.space;
+    return space.exists(take.extent) ? need(Right::write, space[take.extent].file) : std::nullopt;
+  }
+
+  Denial operator()(const protocol::CommitPart& leading) const {
+    return abort_if(exchange_.running(leading.key),
+                    denial_of_part(rights_, leading.part, unnamed_));
+  }
+
+  Denial operator()(const protocol::Commit& commit) const {
+    Transaction* transaction = exchange_.running(commit.key);
+    if (transaction == nullptr) return std::nullopt;
+    return abort_if(transaction, denial_of_commit(rights_, transaction->parts, commit, unnamed_));
+  }
+
+  // A claim on a node would keep others from their keys, and the library claims none.
+  Denial operator()(const protocol::TakeClaim& take) const {
+    for (const auto& [page, objects] : take.objects) {
+      if (rights_.owners().file_of(page) == tree_file)
+        return rights_.denial("claim part of an index");
+      if (boost::icl::contains(unnamed_, page)) continue;  // An upload's record.
+      if (auto denied = need(Right::write, page)) return denied;
+    }
+    return std::nullopt;
+  }
+
+  Denial operator()(const protocol::TakeWatch& take) const {
+    for (const FileId file : take.files) {
+      if (auto denied = need(Right::read, file)) return denied;
+    }
+    for (const auto& [page, objects] : take.objects) {
+      if (auto denied = need(Right::read, page)) return denied;
+    }
+    return std::nullopt;
+  }
+
+  Denial operator()(const protocol::RevisionRequest& request) const {
+    return std::visit(*this, request);
+  }
+
+  // The comparison itself passes over the pages that the account may not read.
+  Denial operator()(const protocol::Compare& compare) const {
+    if (const auto* objects = std::get_if<protocol::Compare::Objects>(&compare.what)) {
+      return objects->file ? need(Right::read, *objects->file) : std::nullopt;
+    }
+    if (const auto* keys = std::get_if<protocol::Compare::Keys>(&compare.what)) {
+      return need(Right::read, Resource{Resource::Kind::tree, keys->root});
+    }
+    return rights_.denial("back the database up");
+  }
+
+ private:
+  template <class Subject>
+  [[nodiscard]] Denial need(Right right, Subject subject) const {
+    return rights_.allow(right, subject) ? std::nullopt : Denial(rights_.denial(right, subject));
+  }
+
+  [[nodiscard]] Denial abort_if(Transaction* transaction, Denial denial) const {
+    if (denial && transaction != nullptr) exchange_.core.transactions.abort(*transaction, *denial);
+    return denial;
+  }
+
+  const Exchange& exchange_;
+  const Rights& rights_;
+  UnnamedPages& unnamed_;
+};
+
+}  // namespace
+
+void screen_disclosure(const Rights& rights, protocol::Disclosure& disclosure) {
+  for (protocol::Begin& begin : disclosure.begun) screen_begin(rights, begin);
+  for (protocol::Progress& progress : disclosure.progress) {
+    keep_allowed(rights, Right::read, progress.read);
+    keep_allowed(rights, Right::write, progress.written);
+    keep_allowed(rights, Right::write, progress.adopted);
+    std::erase_if(progress.trades, [&](const protocol::Trade& trade) {
+      return !rights.allow(Right::read, trade.leaf) ||
+             (!trade.absent.empty() && !rights.allow(Right::read, trade.root));
+    });
+  }
+}
+
+bool screen_request(const Exchange& exchange, protocol::Request& request) {
+  const RequestScreen screen(exchange);
+  auto* fetch = std::get_if<protocol::Fetch>(&request);
+  Denial denial = fetch != nullptr ? screen(*fetch) : std::visit(screen, std::as_const(request));
+  if (!denial) return true;
+  probe<"request denied to a limited account">();
+  exchange.reply(std::move(*denial));
+  return false;
+}
+
+}  // namespace strake::core

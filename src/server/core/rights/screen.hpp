@@ -1,0 +1,16 @@
+#pragma once
+#include "core/exchange.hpp"
+
+// Every message of a limited account passes here before the rest of the core sees it. That leaves
+// nothing in it that takes a lock or changes anything beyond the account's grants.
+namespace strake::core {
+
+// Drops what would lock pages that the account has no right to. A correct client has read no such
+// page, and learns at its commit that it may not write one.
+void screen_disclosure(const Rights& rights, protocol::Disclosure& disclosure);
+
+// Says whether the request may go on. If not it has been answered, and a commit has aborted. A kind
+// of request that is not listed there is denied.
+[[nodiscard]] bool screen_request(const Exchange& exchange, protocol::Request& request);
+
+}  // namespace strake::core

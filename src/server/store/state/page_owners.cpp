@@ -1,0 +1,89 @@
+#include "store/state/page_owners.hpp"
+
+#include <algorithm>
+
+#include "base/codec.hpp"
+
+namespace strake::storage {
+
+void PageOwners::note_extent(ExtentIndex index, const Extent& extent) {
+  const MutexLock lock(mutex_);
+  std::atomic<Block*>& block = blocks_.at(index / block_extents);
+  if (block == nullptr) block = &kept_blocks_.emplace_back();
+  Slot& slot = (*block)[index % block_extents];
+  if (is_system(extent.file)) {
+    if (slot.system == nullptr) {
+      system_extents_.emplace_back().index = index;
+      slot.system = &system_extents_.back();
+      encoded_bytes_ += encoded_size(ExtentOwners{});
+    }
+    std::uint32_t& pages = slot.system.load()->pages;
+    if (extent.pages > pages) {
+      encoded_bytes_ += (extent.pages - std::exchange(pages, extent.pages)) * sizeof(Owner);
+    }
+  }
+  slot.file = static_cast<std::uint64_t>(extent.file);
+}
+
+PageOwners::SystemExtent* PageOwners::system_extent(ExtentIndex index) const {
+  const Slot* slot = find(index);
+  return slot != nullptr ? slot->system.load(std::memory_order_acquire) : nullptr;
+}
+
+void PageOwners::set(OwnerOrder order) {
+  SystemExtent* extent = system_extent(extent_of(order.page));
+  // A checkpoint lists the extents before the owners, so it may lack a new one. The log that
+  // follows it has that extent, and its orders.
+  if (extent == nullptr) return;
+  std::atomic<Owner>& owner = extent->owners[order.page % extent_pages];
+  // Whoever found that nothing refers to the page may have looked before it was first written.
+  if (order.owner.kind() == Owner::Kind::nobody && owner.load().is_known()) return;
+  if (owner.exchange(order.owner) != order.owner) extent->changed_at = ++changes_;
+}
+
+void PageOwners::obey(const PageRedo& orders) try {
+  const std::vector<OwnerOrder> all = orders_in(orders);
+  const MutexLock lock(mutex_);
+  for (const OwnerOrder order : all) set(order);
+} catch (const Malformed&) {
+  return;  // The core refuses such redo, but to the store it is a change like any other.
+}
+
+void PageOwners::restore(const ExtentOwners& saved) {
+  if (saved.owners.size() > extent_pages) throw Malformed("an extent has too many owners");
+  const MutexLock lock(mutex_);
+  for (PageId page = saved.extent * extent_pages; const Owner owner : saved.owners) {
+    set({page++, owner});
+  }
+}
+
+Owner PageOwners::owner_of(PageId page) const {
+  // The catalogue's roots have even numbers, and the first leaf of each is the next page.
+  if (page < system_pages) return {Owner::Kind::tree, page - page % 2};
+  const SystemExtent* extent = system_extent(extent_of(page));
+  return extent != nullptr ? extent->owners[page % extent_pages].load() : Owner();
+}
+
+PageOwners::Changes PageOwners::changes_after(std::uint64_t through) const {
+  MutexLock lock(mutex_);
+  Changes changes{.through = changes_};
+  std::vector<const SystemExtent*> changed;
+  for (const SystemExtent& extent : system_extents_) {
+    if (extent.changed_at > through) changed.push_back(&extent);
+  }
+  lock.unlock();  // Commits would wait for the copying.
+  std::ranges::sort(changed, {}, &SystemExtent::index);
+  for (const SystemExtent* extent : changed) {
+    std::vector<Owner> owners(extent->owners.begin(), extent->owners.end());
+    while (!owners.empty() && !owners.back().is_known()) owners.pop_back();
+    changes.extents.push_back({extent->index, std::move(owners)});
+  }
+  return changes;
+}
+
+std::uint64_t PageOwners::change_count() const {
+  const MutexLock lock(mutex_);
+  return changes_;
+}
+
+}  // namespace strake::storage

@@ -1,0 +1,98 @@
+#pragma once
+#include <array>
+#include <atomic>
+#include <deque>
+
+#include "base/mutex.hpp"
+#include "model/grants.hpp"
+#include "model/owner.hpp"
+
+namespace strake::storage {
+
+// Whose each page is: a file's, by its extent, or else that of the owner that an order has named.
+// See model/owner.hpp. Any thread may ask at any time, and takes no lock to do so.
+//
+// 1. It has a commit's orders before any state has that commit.
+// 2. Obeying the orders since any point once more changes nothing, so a checkpoint may be ahead of
+//    its replay point.
+class PageOwners {
+ public:
+  struct Changes {
+    std::vector<ExtentOwners> extents;
+    std::uint64_t through = 0;  // For the next call.
+  };
+
+  void note_extent(ExtentIndex index, const Extent& extent);
+  // These two throw Malformed for a page that is no tree's or chunk's.
+  void obey(const PageRedo& orders);
+  void restore(const ExtentOwners& saved);
+
+  // Nothing if its extent has not been handed out.
+  [[nodiscard]] std::optional<FileId> file_of(PageId page) const {
+    const Slot* slot = find(extent_of(page));
+    const std::uint64_t file =
+        slot != nullptr ? slot->file.load(std::memory_order_acquire) : no_file;
+    return file != no_file ? std::optional(static_cast<FileId>(file)) : std::nullopt;
+  }
+  [[nodiscard]] Owner owner_of(PageId page) const;
+  [[nodiscard]] Resource resource_of(PageId page) const {
+    const auto file = file_of(page);
+    if (!file) return {};
+    if (!is_system(*file)) return {Resource::Kind::file, static_cast<std::uint64_t>(*file)};
+    return resolve(owner_of(page), [this](PageId record) { return owner_of(record); });
+  }
+  // What a page with that owner belongs to. `owner_of_record(PageId)` gives an upload's Owner.
+  template <class OwnerOfRecord>
+  [[nodiscard]] Resource resolve(Owner owner, OwnerOfRecord owner_of_record) const {
+    using enum Owner::Kind;
+    if (owner.kind() == tree) return {Resource::Kind::tree, owner.value()};
+    if (owner.kind() == chunk && file_of(owner.page()) == chunk_file) {
+      owner = owner_of_record(owner.page());
+      if (owner.kind() == chunk) return {};
+    }
+    if (owner.kind() == upload) return {Resource::Kind::upload, owner.value()};
+    if (owner.kind() != chunk && owner.kind() != published) return {};
+    const auto file = file_of(owner.page());
+    if (!file || is_system(*file)) return {};
+    return {Resource::Kind::file, static_cast<std::uint64_t>(*file)};
+  }
+
+  // The extents whose owners have changed since the call that gave `through`. With zero, all.
+  [[nodiscard]] Changes changes_after(std::uint64_t through) const;
+  [[nodiscard]] std::uint64_t change_count() const;
+  // The most that they take in a checkpoint, even once every page that was handed out has one.
+  [[nodiscard]] std::uint64_t encoded_bytes() const { return encoded_bytes_; }
+
+ private:
+  static constexpr std::uint64_t no_file = ~std::uint64_t{0};
+  static constexpr std::size_t block_extents = 4096;
+  static constexpr std::size_t blocks = (std::uint64_t{1} << 32) / extent_pages / block_extents;
+
+  struct SystemExtent {
+    ExtentIndex index = 0;
+    std::uint32_t pages = 0;       // Handed out.
+    std::uint64_t changed_at = 0;  // The count of changes, just after its last.
+    std::array<std::atomic<Owner>, extent_pages> owners{};
+  };
+  struct Slot {
+    std::atomic<std::uint64_t> file = no_file;
+    std::atomic<SystemExtent*> system = nullptr;
+  };
+  using Block = std::array<Slot, block_extents>;
+
+  [[nodiscard]] const Slot* find(ExtentIndex index) const {
+    const Block* block = blocks_[index / block_extents].load(std::memory_order_acquire);
+    return block != nullptr ? &(*block)[index % block_extents] : nullptr;
+  }
+  [[nodiscard]] SystemExtent* system_extent(ExtentIndex index) const;
+  void set(OwnerOrder order) STRAKE_REQUIRES(mutex_);
+
+  std::array<std::atomic<Block*>, blocks> blocks_{};
+  std::atomic<std::uint64_t> encoded_bytes_ = 0;
+  mutable Mutex mutex_;  // Of those that change it, and of checkpoints.
+  std::deque<Block> kept_blocks_ STRAKE_GUARDED_BY(mutex_);
+  std::deque<SystemExtent> system_extents_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t changes_ STRAKE_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace strake::storage
