@@ -224,9 +224,9 @@ void EndTurn::operator()(Work* turn) const {
   std::default_delete<Work>()(turn);
 }
 
-std::optional<Turn> split_ahead(client::Client& client, std::vector<RebalanceTask> tasks) try {
-  probe<"leaf split ahead of an import">();
-  const client::WaitRecord::Hidden hidden;
+namespace {
+
+std::optional<Turn> split_in_turn(client::Client& client, std::vector<RebalanceTask> tasks) {
   Turn turn = take_turn(client, tasks.front().root);
   std::erase_if(tasks, [&](const RebalanceTask& task) {
     std::size_t bytes = 0;
@@ -251,6 +251,25 @@ std::optional<Turn> split_ahead(client::Client& client, std::vector<RebalanceTas
     return std::nullopt;
   }
   return turn;
+}
+
+bool is_lost(const Turn& turn) try {
+  turn->check_writable();
+  return false;
+} catch (const Conflict&) {
+  return true;
+}
+
+}  // namespace
+
+std::optional<Turn> split_ahead(client::Client& client, std::vector<RebalanceTask> tasks) try {
+  probe<"leaf split ahead of an import">();
+  const client::WaitRecord::Hidden hidden;
+  std::optional<Turn> turn = split_in_turn(client, tasks);
+  if (!turn || !is_lost(*turn) || client.timed_out()) return turn;
+  // Its steps waited for so long that another has the turn, and their two splits would deadlock.
+  turn.reset();
+  return split_in_turn(client, std::move(tasks));
 } catch (const Error&) {
   return Turn();  // The caller meets the error itself, if it lasts.
 }
