@@ -174,17 +174,25 @@ class Program {
         throw CLI::ValidationError("give every part the same --meet and --seed");
       }
       if (workload_.profile == Profile::roam) adapt_to_roam(command);
+      if (workload_.works_in_zones()) refuse_variants_of_homes(command);
       placement_.open = system().opener(model_of(workload_.profile));
       report(drive(workload_, placement_), placement_.parts > 1);
     });
   }
 
-  // It has no design checks, and its caches fill only as it runs.
-  void adapt_to_roam(const CLI::App& command) {
+  void refuse_variants_of_homes(const CLI::App& command) const {
     for (const char* option :
          {"--move-hot-set", "--drift", "--burst", "--large-save", "--watch", "--uniform"}) {
-      if (command.count(option) > 0) throw CLI::ValidationError(option, "it is not for roam");
+      if (command.count(option) > 0) {
+        throw CLI::ValidationError(option,
+                                   fmt::format("it is not for {}", name_of(workload_.profile)));
+      }
     }
+  }
+
+  // It has no design checks, and its caches fill only as it runs.
+  void adapt_to_roam(const CLI::App& command) {
+    refuse_variants_of_homes(command);
     if (command.count("--checks") > 0 && workload_.checks > 0) {
       throw CLI::ValidationError("--checks", "roam has no design checks");
     }

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "bench/library/keys.hpp"
+#include "bench/library/refit.hpp"
 #include "bench/library/spatial.hpp"
 #include "bench/library/tangle.hpp"
 #include "bench/work/parallel.hpp"
@@ -209,6 +210,11 @@ IndexId index_in(Database& database, Model model, std::string_view name) {
                  [](View& view, const auto& full) { return view.index(full); });
 }
 
+FileId file_in(Database& database, Model model, std::string_view name) {
+  return find_in(database, model, name,
+                 [](View& view, const auto& full) { return view.file(full); });
+}
+
 ObjectId object_in(Database& database, Model model, std::string_view name) {
   return find_in(database, model, name,
                  [](View& view, const auto& full) { return view.lookup(full); });
@@ -279,6 +285,7 @@ bool load_vessel(const std::string& url, Model model, Shape shape, std::size_t c
   if (model == Model::spatial) build_tree(loading, loaded.assemblies);
   if (model == Model::keys) name_parts(loading, loaded.assemblies, loaded.parts);
   if (model == Model::tangle) join_chains(loading, loaded.links);
+  if (model == Model::refit) build_spools(loading);
 
   database.update([&](Transaction& transaction) {
     const FileId file = transaction.create_file(file_name(root, "root"));

@@ -12,8 +12,8 @@
 // assemblies and to the blocks, and each block through more groups to its assemblies.
 //
 // The other models have their profiles' names. In that of `share`, the runs outside the catalogue
-// are interleaved, and their assemblies are in an index. spatial.hpp, keys.hpp and tangle.hpp say
-// what theirs add.
+// are interleaved, and their assemblies are in an index. spatial.hpp, keys.hpp, tangle.hpp and
+// refit.hpp say what theirs add.
 namespace strake::bench {
 
 // What is learnt by following those links. Assemblies are never erased.
@@ -54,6 +54,7 @@ struct Loading {
 
 // What a loaded model has under its prefix and `name`. These throw WrongAnswer if it is gone.
 [[nodiscard]] IndexId index_in(Database& database, Model model, std::string_view name);
+[[nodiscard]] FileId file_in(Database& database, Model model, std::string_view name);
 [[nodiscard]] ObjectId object_in(Database& database, Model model, std::string_view name);
 
 // For the model of `share`.

@@ -2,6 +2,7 @@
 
 #include "bench/check/engineer.hpp"
 #include "bench/library/keys.hpp"
+#include "bench/library/refit.hpp"
 #include "bench/library/spatial.hpp"
 #include "bench/library/tangle.hpp"
 #include "bench/library/vessel_connection.hpp"
@@ -42,6 +43,7 @@ std::unique_ptr<Connection> connect_to(Model model, const std::string& url,
     case Model::spatial: return connect_spatial(url, vessel, ledger);
     case Model::keys: return connect_keys(url, vessel, ledger);
     case Model::tangle: return connect_tangle(url, vessel, ledger);
+    case Model::refit: return connect_refit(url, vessel, ledger);
     default: return std::make_unique<VesselConnection>(url, vessel, model);
   }
 }

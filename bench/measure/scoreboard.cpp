@@ -7,6 +7,7 @@
 
 #include "bench/measure/report.hpp"
 #include "bench/model/objects.hpp"
+#include "bench/work/naps.hpp"
 
 namespace strake::bench {
 namespace {
@@ -41,6 +42,11 @@ void Scoreboard::record(const Result& result) {
     record_in(thinker, result);
   } else if (result.job == Job::large_save) {
     record_in(large_save, result);
+  } else if (!naps_of(workload_, result.client).empty()) {
+    record_in(sleeper, result);
+  } else if (is_near_a_nap(workload_, result.due)) {
+    record_in(near_nap, result);
+    record_second(result);
   } else if (far) {
     record_in(is_view(result.job) ? far_view : far_edit, result);
   } else if (is_view(result.job)) {
@@ -131,9 +137,9 @@ std::string Scoreboard::progress(std::size_t second) const {
 
 Json Scoreboard::Tally::counts() const {
   static constexpr std::array<const char*, kinds> names{
-      "view",    "cached_view", "asking_view", "area_view", "route_view",
-      "edit",    "area_edit",   "route_edit",  "hot_edit",  "quiet_write",
-      "thinker", "large_save",  "far_view",    "far_edit",  "news"};
+      "view",      "cached_view", "asking_view", "area_view",   "route_view", "edit",
+      "area_edit", "route_edit",  "hot_edit",    "quiet_write", "thinker",    "large_save",
+      "far_view",  "far_edit",    "sleeper",     "near_nap",    "news"};
   Json counts{{"acknowledged_edits", acknowledged_edits.get()},
               {"costs", costs.counts()},
               {"edit_time", edit_time.counts()}};

@@ -69,6 +69,8 @@ class Scoreboard {
     large_save,
     far_view,
     far_edit,
+    sleeper,
+    near_nap,
     news,
     kinds
   };

@@ -7,7 +7,7 @@
 namespace strake::bench {
 
 const char* name_of(Model model) {
-  static constexpr std::array names{"yard", "share", "roam", "spatial", "keys", "tangle"};
+  static constexpr std::array names{"yard", "share", "roam", "spatial", "keys", "tangle", "refit"};
   return names.at(static_cast<std::size_t>(model));
 }
 

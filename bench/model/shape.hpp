@@ -8,7 +8,7 @@
 namespace strake::bench {
 
 // Each is named after a profile that runs on it. One database can hold them all.
-enum class Model : std::uint8_t { yard, share, roam, spatial, keys, tangle };
+enum class Model : std::uint8_t { yard, share, roam, spatial, keys, tangle, refit };
 [[nodiscard]] const char* name_of(Model model);
 
 // In the model of `share`, this many consecutive runs have their objects interleaved.
@@ -29,6 +29,10 @@ inline constexpr std::uint32_t tree_levels = 6;
 inline constexpr std::uint32_t shortest_chain = 50;
 inline constexpr std::uint32_t longest_chain = 100;
 inline constexpr std::uint32_t links_in_two_chains = shortest_chain + longest_chain;
+
+// The runs after the catalogue are divided into zones. In `refit` each zone has spools too.
+inline constexpr std::uint32_t zone_runs = 200;
+inline constexpr std::uint32_t spools_per_zone = 8;
 
 inline constexpr std::uint64_t smallest_model = 10'000;
 inline constexpr std::uint64_t standard_model = 20'000'000;
@@ -63,6 +67,9 @@ class Shape {
   // them. That is where the crews' homes are.
   [[nodiscard]] std::uint32_t links() const { return chains() / 2 * links_in_two_chains; }
   [[nodiscard]] std::uint32_t chains() const { return 2 * std::max(scaled(1280), 1U); }
+
+  [[nodiscard]] std::uint32_t zones() const { return (runs_ - catalogue_runs()) / zone_runs; }
+  [[nodiscard]] std::uint32_t spools() const { return zones() * spools_per_zone; }
 
   [[nodiscard]] RunNumber top(std::uint32_t index) const { return runs_ + index; }
   [[nodiscard]] std::vector<RunNumber> tops() const {

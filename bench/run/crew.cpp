@@ -7,6 +7,7 @@
 
 #include "bench/run/relay.hpp"
 #include "bench/run/surveyor.hpp"
+#include "bench/work/naps.hpp"
 #include "bench/work/parallel.hpp"
 #include "bench/work/planner.hpp"
 
@@ -34,6 +35,10 @@ class Member {
         planner_(territory, number) {
     if (Surveyor::samples(stage.workload, number))
       surveyor_ = std::make_unique<Surveyor>(stage.placement.counts_system_calls);
+    if (!naps_of(stage.workload, number).empty()) {
+      lid_ = std::make_unique<Relay>(url_, Duration{});
+      url_ = lid_->url();
+    }
   }
 
   void fill_cache() {
@@ -50,6 +55,9 @@ class Member {
 
   void work(Clock::time_point origin) {
     const Workload& workload = stage_.workload;
+    for (const Nap& nap : naps_of(workload, number_)) {
+      lid_->silence(origin + nap.from, origin + nap.until);
+    }
     std::this_thread::sleep_until(origin +
                                   std::min(connection_time(workload, number_), workload.end()));
     attempt([&] { client(); });
@@ -127,6 +135,7 @@ class Member {
   const Territory& territory_;
   Planner planner_;
   std::unique_ptr<Surveyor> surveyor_;
+  std::unique_ptr<Relay> lid_;  // If it ever sleeps.
   std::unique_ptr<Client> client_;
   Counters counted_;
 };

@@ -3,6 +3,7 @@
 #include <deque>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include <fmt/format.h>
 #include <boost/asio.hpp>
@@ -16,6 +17,7 @@ namespace asio = boost::asio;
 using asio::use_awaitable;
 using asio::ip::tcp;
 using Socket = std::shared_ptr<tcp::socket>;
+using Silences = std::vector<std::pair<Clock::time_point, Clock::time_point>>;
 
 constexpr std::chrono::milliseconds longest_queue(20);
 
@@ -36,8 +38,8 @@ asio::awaitable<void> deliver(std::shared_ptr<Pipe> pipe) {
   }
 }
 
-asio::awaitable<void> forward(Socket from, Socket to, Duration delay,
-                              std::size_t bytes_per_second) {
+asio::awaitable<void> forward(Socket from, Socket to, Duration delay, std::size_t bytes_per_second,
+                              const Silences* silences) {
   const auto pipe = std::make_shared<Pipe>();
   pipe->to = std::move(to);
   std::string buffer(std::size_t{bytes_per_second > 0 ? 4U : 64U} << 10, '\0');
@@ -47,8 +49,12 @@ asio::awaitable<void> forward(Socket from, Socket to, Duration delay,
     const std::size_t size =
         co_await from->async_read_some(asio::buffer(buffer), redirect_error(use_awaitable, error));
     sent = std::max(sent, Clock::now());
+    Clock::time_point due{};
+    for (const auto& [begin, end] : *silences) {
+      if (sent + delay >= begin) due = std::max(due, end);
+    }
     if (bytes_per_second > 0) sent += Duration(std::chrono::seconds(size)) / bytes_per_second;
-    pipe->chunks.emplace_back(sent + delay, buffer.substr(0, size));
+    pipe->chunks.emplace_back(std::max(due, sent + delay), buffer.substr(0, size));
     if (pipe->chunks.size() == 1) co_spawn(from->get_executor(), deliver(pipe), asio::detached);
     if (sent > Clock::now() + longest_queue) {
       timer.expires_at(sent - longest_queue / 2);
@@ -71,6 +77,9 @@ class Relay::Loop {
   ~Loop() { context_.stop(); }
 
   [[nodiscard]] std::uint16_t port() const { return port_; }
+  void silence(Clock::time_point from, Clock::time_point until) {
+    post(context_, asio::use_future([&] { silences_.emplace_back(from, until); })).get();
+  }
 
  private:
   asio::awaitable<void> accept() {
@@ -85,10 +94,11 @@ class Relay::Loop {
     co_await async_connect(*far, server_, use_awaitable);
     near->set_option(tcp::no_delay(true));
     far->set_option(tcp::no_delay(true));
-    co_spawn(context_, forward(near, far, delay_, bytes_per_second_), asio::detached);
-    co_spawn(context_, forward(far, near, delay_, bytes_per_second_), asio::detached);
+    co_spawn(context_, forward(near, far, delay_, bytes_per_second_, &silences_), asio::detached);
+    co_spawn(context_, forward(far, near, delay_, bytes_per_second_, &silences_), asio::detached);
   }
 
+  Silences silences_;
   asio::io_context context_{1};
   tcp::acceptor acceptor_{context_, {asio::ip::address_v4::loopback(), 0}};
   std::uint16_t port_ = acceptor_.local_endpoint().port();
@@ -105,5 +115,9 @@ Relay::Relay(const std::string& url, Duration round_trip, std::size_t bytes_per_
 }
 
 Relay::~Relay() = default;
+
+void Relay::silence(Clock::time_point from, Clock::time_point until) {
+  loop_->silence(from, until);
+}
 
 }  // namespace strake::bench

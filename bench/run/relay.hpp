@@ -6,7 +6,7 @@
 
 namespace strake::bench {
 
-// A TCP relay on loopback that makes a server seem far away.
+// A TCP relay on loopback that makes a server seem far away, or a client silent.
 class Relay {
  public:
   // Throws std::runtime_error unless the URL has a host and a port. Each connection carries at most
@@ -16,6 +16,8 @@ class Relay {
 
   // The same URL, by way of the relay.
   [[nodiscard]] const std::string& url() const { return url_; }
+  // Holds back all that would be delivered between these times, on new connections too.
+  void silence(Clock::time_point from, Clock::time_point until);
 
  private:
   class Loop;

@@ -17,6 +17,7 @@ from servers import PEERS, pinned
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 SERVER_CORES = 8
 OTHER_SERIES = ["quiet_write", "thinker", "large_save", "far_view", "far_edit", "news"]
+OTHER_SERIES += ["sleeper", "near_nap"]
 
 
 def add_options(parser, repeats):
@@ -48,11 +49,13 @@ def share_cores(options):
 
 def within_limits(result):
     """The limits for headroom."""
-    shares_areas = result["profile"] in ("roam", "spatial", "keys", "tangle")
+    shares_areas = result["profile"] in ("roam", "spatial", "keys", "tangle", "refit", "review")
     return (
         result["failed"] == result["wrong_answers"] == 0
         and result["view"]["p99_ms"] <= (10 if shares_areas else 5)
         and result["edit"]["p99_ms"] <= 20
+        # A silent client may delay others by a second. Its own waits are not judged.
+        and (figure(result, "near_nap.p99_ms") or 0) <= 1000
     )
 
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "bench/work/naps.hpp"
+
 namespace strake::bench {
 namespace {
 
@@ -10,6 +12,7 @@ using namespace std::chrono_literals;
 
 // Those of `roam` fill seconds 5 to 8 of each 30. A shorter run scales that down.
 bool in_burst(const Workload& workload, Duration at) {
+  if (workload.profile == Profile::refit) return at / 400ms % 10 == 7;
   if (workload.profile != Profile::roam) return at / 1s % 10 == 9;
   const double periods = seconds_in(at - workload.start()) / std::min(workload.seconds, 30U);
   const double second = 30 * (periods - std::floor(periods));
@@ -53,18 +56,33 @@ void Arrivals::advance(const Workload& workload) {
 }
 
 void Arrivals::advance_engineer(const Workload& workload) {
-  // A Poisson process at the rate of a burst, thinned between bursts. The bursts of `roam` take a
-  // tenth of the time, and count in its load.
-  const bool roams = workload.profile == Profile::roam;
-  const double burst = roams ? 2 : std::max(workload.burst, 1.0);
-  const double load = roams ? workload.load / 1.1 : workload.load;
+  // A Poisson process at the rate of a burst, thinned between bursts. The bursts of `roam` and
+  // `refit` take a tenth of the time, and count in their load.
+  const bool own_bursts = workload.profile == Profile::roam || workload.profile == Profile::refit;
+  const double burst = own_bursts ? 2 : std::max(workload.burst, 1.0);
+  const double load = own_bursts ? workload.load / 1.1 : workload.load;
   const double rate =
       burst * load * (workload.view_share * peak_views + peak_edits) / workload.engineers;
+  const Duration last = at_;
   for (bool kept = false; !kept;) {
     at_ += from_seconds(-std::log1p(-random_.unit()) / rate);
     kept = in_burst(workload, at_) || random_.chance(1 / burst);
   }
   job_ = draw_job(workload);
+  skip_naps(workload, last);
+}
+
+// A lid closes on an edit that has just begun, and nothing more is asked until it opens.
+void Arrivals::skip_naps(const Workload& workload, Duration last) {
+  for (const Nap& nap : naps_of(workload, client_)) {
+    const Duration closing = nap.from - 1ms;
+    if (last < closing && at_ >= closing) {
+      at_ = closing;
+      job_ = Job::edit;
+    } else if (last < nap.until && at_ >= closing) {
+      at_ += nap.until - closing;
+    }
+  }
 }
 
 Job Arrivals::draw_job(const Workload& workload) {
@@ -75,6 +93,9 @@ Job Arrivals::draw_job(const Workload& workload) {
     return random_.chance(1.0 / 12) ? Job::route_edit : Job::edit;
   }
   if (views) return Job::view;
+  if (workload.works_in_zones()) {
+    return workload.profile == Profile::review && random_.chance(0.25) ? Job::hot_edit : Job::edit;
+  }
   const double kind = random_.unit();
   if (kind < workload.hot_share(client_, hot_edit_share)) return Job::hot_edit;
   return workload.profile == Profile::tangle && kind >= 1 - chain_edit_share ? Job::route_edit

@@ -36,6 +36,7 @@ class Arrivals {
 
  private:
   void advance_engineer(const Workload& workload);
+  void skip_naps(const Workload& workload, Duration last);
   [[nodiscard]] Job draw_job(const Workload& workload);
 
   Random random_;

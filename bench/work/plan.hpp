@@ -48,6 +48,7 @@ struct Plan {
   std::optional<std::uint32_t> chain;  // In `tangle`, one to follow and rewrite.
   // Likewise: of this many runs at the end, only the assembly and the part beside it are read.
   std::uint32_t glances = 0;
+  std::optional<std::uint32_t> spool;  // In `refit`, one to read. An edit reroutes it.
 
   [[nodiscard]] bool edits() const { return !changes.empty() || chain; }
   // The part that a change to the whole of a run replaces. It rewrites the 17 that follow.

@@ -1,6 +1,7 @@
 #include "bench/work/planner.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace strake::bench {
 namespace {
@@ -30,6 +31,11 @@ Plan& Planner::plan(Job job, Duration at) {
     plan_.trip = territory_.itinerary().draw(client_, job, at, random_);
     return plan_;
   }
+  if (territory_.workload().works_in_zones()) {
+    territory_.zones().plan(plan_, client_, job, at, random_);
+    if (territory_.workload().profile == Profile::review) plan_standard_parts(job);
+    return plan_;
+  }
   plan_top(job);
   switch (job) {
     case Job::view: plan_view(); break;
@@ -47,6 +53,14 @@ Plan& Planner::plan(Job job, Duration at) {
   if (territory_.workload().profile == Profile::spatial) plan_levels();
   if (territory_.workload().profile == Profile::keys) plan_lookups();
   return plan_;
+}
+
+// These are quiet enough to stay in caches, those of sleeping clients too.
+void Planner::plan_standard_parts(Job job) {
+  if (!is_view(job) && random_.chance(1.0 / 400))
+    change(draw_catalogue(), Change::Extent::one_part);
+  for (std::uint32_t runs = random_.below(4); runs > 0; --runs)
+    plan_.runs.push_back(draw_catalogue());
 }
 
 void Planner::plan_levels() {
@@ -170,6 +184,13 @@ void Planner::change(RunNumber run, Change::Extent extent) {
 
 std::vector<Plan> Planner::cache_fillers() const {
   if (territory_.workload().uniform || territory_.workload().profile == Profile::roam) return {};
+  if (territory_.workload().works_in_zones()) {
+    const Zones& zones = territory_.zones();
+    Plan plan{.runs = std::vector<RunNumber>(zone_runs)};
+    std::iota(plan.runs.begin(), plan.runs.end(), zones.first_run(zones.zone_of(client_, {})));
+    if (territory_.workload().profile == Profile::refit) return {plan};
+    return {{.runs = catalogue_}, plan};
+  }
   std::vector<Plan> plans{{.runs = catalogue_}, {}};
   const std::uint64_t home = territory_.home(client_, {});
   for (std::uint32_t i = 0; i < territory_.home_runs(); ++i) {

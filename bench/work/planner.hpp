@@ -21,6 +21,7 @@ class Planner {
   void plan_top(Job job);
   void plan_scattered_edit(std::uint64_t home);
   void plan_large_save();
+  void plan_standard_parts(Job job);
   void plan_levels();
   void plan_lookups();
 

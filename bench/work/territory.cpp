@@ -15,6 +15,7 @@ Territory::Territory(const Workload& workload, Shape shape)
     : workload_(workload),
       shape_(shape),
       itinerary_(workload, shape),
+      zones_(workload, shape),
       neighbours_(workload.profile == Profile::share ? interleaved_runs : 1),
       yard_runs_(shape.runs() - shape.catalogue_runs()),
       home_runs_(std::max(home_size(), runs_per_edit)),

@@ -4,6 +4,7 @@
 #include "bench/model/random.hpp"
 #include "bench/model/shape.hpp"
 #include "bench/work/itinerary.hpp"
+#include "bench/work/zones.hpp"
 
 namespace strake::bench {
 
@@ -15,6 +16,7 @@ class Territory {
   [[nodiscard]] const Workload& workload() const { return workload_; }
   [[nodiscard]] const Shape& shape() const { return shape_; }
   [[nodiscard]] const Itinerary& itinerary() const { return itinerary_; }
+  [[nodiscard]] const Zones& zones() const { return zones_; }
 
   [[nodiscard]] std::uint32_t home_runs() const { return home_runs_; }
   // Where a client's home begins at a time, as a position for home_run(). A crew has one home.
@@ -45,6 +47,7 @@ class Territory {
   Workload workload_;
   Shape shape_;
   Itinerary itinerary_;
+  Zones zones_;
   std::uint32_t neighbours_;  // This many homes take turns along a stretch of runs.
   std::uint32_t yard_runs_;
   std::uint32_t home_runs_;

@@ -27,10 +27,12 @@ enum class Profile : std::uint8_t {
   roam,
   spatial,
   keys,
-  tangle
+  tangle,
+  refit,
+  review
 };
-inline constexpr std::array profile_names{"yard", "storm",   "stall", "morning", "share",
-                                          "roam", "spatial", "keys",  "tangle"};
+inline constexpr std::array profile_names{"yard",    "storm", "stall",  "morning", "share", "roam",
+                                          "spatial", "keys",  "tangle", "refit",   "review"};
 
 [[nodiscard]] inline const char* name_of(Profile profile) {
   return profile_names.at(static_cast<std::size_t>(profile));
@@ -43,6 +45,7 @@ inline constexpr std::array profile_names{"yard", "storm",   "stall", "morning",
     case Profile::spatial: return Model::spatial;
     case Profile::keys: return Model::keys;
     case Profile::tangle: return Model::tangle;
+    case Profile::refit: return Model::refit;
     default: return Model::yard;
   }
 }
@@ -97,6 +100,10 @@ struct Workload {
     return std::chrono::seconds(profile == Profile::morning ? 0 : warmup_seconds);
   }
   [[nodiscard]] Duration end() const { return start() + std::chrono::seconds(seconds); }
+
+  [[nodiscard]] bool works_in_zones() const {
+    return profile == Profile::refit || profile == Profile::review;
+  }
 
   [[nodiscard]] std::uint32_t thinkers() const {
     return profile == Profile::stall ? (engineers * 300 + peak_clients - 1) / peak_clients : 0;

@@ -31,7 +31,11 @@ class Planted {
     target_ = vessel_opener(model_)(server_.url());
     client_ = target_->connect(server_.url(), ledger_);
     const Territory territory({.profile = profile, .engineers = 1, .seed = 1}, shape);
-    plan = Planner(territory, 0).plan(job, {});
+    Planner planner(territory, 0);
+    // Some edits of `review` are smaller than those of the other profiles.
+    do {
+      plan = planner.plan(job, {});
+    } while (profile == Profile::review && plan.changes.size() < runs_per_edit);
   }
 
   void edit() {
@@ -129,7 +133,7 @@ TEST_P(RunChecks, CatchALostEditAndEachLostWrite) {
 
 INSTANTIATE_TEST_SUITE_P(Of, RunChecks,
                          testing::Values(Profile::yard, Profile::share, Profile::spatial,
-                                         Profile::keys, Profile::tangle),
+                                         Profile::keys, Profile::tangle, Profile::review),
                          [](const auto& test) { return name_of(test.param); });
 
 TEST(SpatialChecks, CatchALostWriteAtEachLevel) {
@@ -217,6 +221,54 @@ TEST(TangleChecks, CatchPartOfAChainsEditAndAllOfIt) {
     EXPECT_THAT([&] { planted.edit(); }, is_caught("a chain"));
     EXPECT_THAT([&] { planted.audit(); }, is_caught("a chain"));
   }
+}
+
+TEST(RefitChecks, CatchALostWriteALostEditAndDamage) {
+  Planted planted(Profile::refit, Job::edit);
+  const Contents whole = planted.contents("outfit");
+  const Contents before = planted.changed_by_an_edit("outfit");
+  const Contents after = planted.contents("outfit");
+  ASSERT_EQ(before.size(), 2);
+  // A spool's sheet is created after its surfaces.
+  const auto& [surface, coarse] = *before.begin();
+  const auto& [sheet, old_sheet] = *before.rbegin();
+  EXPECT_EQ(after.at(surface).size(), 2 * coarse.size());
+  EXPECT_GE(std::ranges::count_if(after, [&](auto& one) { return !whole.contains(one.first); }),
+            10);
+
+  const auto damaged = [&](ObjectId id) {
+    auto bytes = after.at(id);
+    bytes.back() ^= std::byte{1};
+    return bytes;
+  };
+  for (const auto& [id, bytes, fault] : {std::tuple{surface, coarse, "part of an edit"},
+                                         {sheet, old_sheet, "had been committed before"},
+                                         {surface, damaged(surface), "piece fails its checksum"},
+                                         {sheet, damaged(sheet), "sheet fails its checksum"}}) {
+    planted.put({{id, bytes}});
+    EXPECT_THAT([&] { planted.view(); }, is_caught(fault));
+    EXPECT_THAT([&] { planted.audit(); }, is_caught(fault));
+    planted.put({*after.find(id)});
+  }
+  planted.audit();
+}
+
+TEST(RefitChecks, CatchALostEraseALostCreateAndALostKey) {
+  Planted planted(Profile::refit, Job::edit);
+  const ObjectId sheet = planted.changed_by_an_edit("outfit").rbegin()->first;
+  const auto sheet_bytes = planted.contents("outfit").at(sheet);
+  const auto fitting = load<ObjectId>(&sheet_bytes[sheet_bytes.size() - 16]);
+  const auto plant = [&](auto fault) { planted.database.update(fault); };
+
+  plant([&](Transaction& transaction) { (void)transaction.create_near(sheet, sheet_bytes); });
+  EXPECT_THAT([&] { planted.audit(); }, is_caught("spools list"));
+  planted.view();
+  plant([&](Transaction& transaction) { transaction.erase(fitting); });
+  EXPECT_THAT([&] { planted.view(); }, is_caught());
+  const IndexId index = planted.index("spools");
+  const std::string key = index_key(planted.plan.spool.value());
+  plant([&](Transaction& transaction) { transaction.unbind(index, key); });
+  EXPECT_THAT([&] { planted.view(); }, is_caught("lost a spool"));
 }
 
 // A server can follow a link only if some object holds an id as it is.

@@ -1,5 +1,7 @@
 #include "counts/simulated_site.hpp"
 
+#include <stdexcept>
+
 #include "bench/run/relay.hpp"
 
 namespace strake {
@@ -32,6 +34,10 @@ Relay::Relay(const std::string& /*url*/, Duration round_trip, std::size_t /*byte
     : url_(std::to_string(std::chrono::nanoseconds(round_trip).count())) {}
 
 Relay::~Relay() = default;
+
+void Relay::silence(Clock::time_point /*from*/, Clock::time_point /*until*/) {
+  throw std::logic_error("a simulated relay cannot go silent");
+}
 
 }  // namespace bench
 }  // namespace strake
