@@ -297,24 +297,26 @@ TEST_F(Gathering, AChainOnASlowDiskIsCutShortInTime) {
 TEST_F(Gathering, ANoticeOfManyScatteredObjectsToManyHoldersNamesTheWholePage) {
   coherence::VisibleState visible;
   visible.advance(server.store().newest(), {});
+  coherence::RedoWish none;
   coherence::Mailbox mailbox(visible, {.unseen_changes = 8}, {});
   PageRedo redo{.page = page_of(p)};
   for (Serial serial = 0; serial < 1000; ++serial) redo.objects.add(2 * serial);
   const coherence::Mailbox::Notice notice{.redo = &redo, .holders = 1000};
   EXPECT_EQ(mailbox.post_notices({&notice, 1}, 1, newest()), 0U);
-  EXPECT_TRUE(mailbox.compose(0).value().notices.changes.at(0).objects.is_all());
+  EXPECT_TRUE(mailbox.compose(0, none).value().notices.changes.at(0).objects.is_all());
 }
 
 TEST_F(Gathering, ACoarseNoticeSpeaksOfJustItsPages) {
   coherence::VisibleState visible;
   visible.advance(server.store().newest(), {});
+  coherence::RedoWish none;
   coherence::Mailbox mailbox(visible, {}, {});
   mailbox.post_changes(640, 0b1010, newest());
   using Reads = std::vector<protocol::PageObjects>;
   EXPECT_EQ(mailbox.overwritten(Reads{{640, ObjectSet(7)}, {642, ObjectSet(7)}}), std::nullopt);
   EXPECT_EQ(mailbox.overwritten(Reads{{643, ObjectSet(7)}}), object_id(643, 7));
   EXPECT_THAT(
-      mailbox.compose(0).value().notices.changes,
+      mailbox.compose(0, none).value().notices.changes,
       ElementsAre(Field(&protocol::Change::page, 641), Field(&protocol::Change::page, 643)));
 }
 

@@ -1,4 +1,5 @@
 // Notices that carry their redo: when a client asks for them, and what it makes of them.
+#include "coherence/mailbox.hpp"
 #include "engine/cache/cache_policy.hpp"
 #include "rules/traffic_stage.hpp"
 
@@ -65,6 +66,36 @@ TEST_F(NoticesWithRedo, StopOnceWhatChangesIsNoLongerRead) {
     cost = cost_of_view(cold.db, [&](View& view) { get(view, q); });
   }
   EXPECT_LT(cost.bytes, 1000U);
+}
+
+using WaitingNotices = Stage;
+
+TEST_F(WaitingNotices, LoseTheirRedoOnceTheStoreMayHaveFreedIt) {
+  b.write({p}, "1");
+  Store& store = server.store();
+  const CommitNumber commit = store.newest().commit();
+  ASSERT_TRUE(scheduler.wait_until([&] { return store.folded_through() >= commit; }, 1h));
+  coherence::ChangeQueue queue;
+  for (const CommitNumber each : {commit, commit + 1}) {
+    queue.add(0, each, ObjectSet(1), bytes_of("redo"));
+  }
+  const std::array<PageId, 1> with_redo{0};
+  coherence::RedoWish wish(store, with_redo, nullptr);
+  const auto changes = queue.send_through(commit + 1, wish);
+  EXPECT_EQ(changes.at(0).redo.size(), 0U);
+  EXPECT_EQ(text_of(changes.at(1).redo.bytes()), "redo");
+}
+
+TEST_F(WaitingNotices, OfOneStateMayBePostedInAnyOrderOfPages) {
+  coherence::ChangeQueue queue;
+  coherence::RedoWish none;
+  for (const CommitNumber commit : {2, 1, 4, 3}) queue.add(commit, commit, ObjectSet(1), {});
+  EXPECT_EQ(queue.send_through(2, none).size(), 2U);
+  EXPECT_EQ(queue.send_through(4, none).size(), 2U);
+  queue.drop_through(2);
+  EXPECT_EQ(queue.size(), 2U);
+  queue.drop_through(4);
+  EXPECT_EQ(queue.size(), 0U);
 }
 
 TEST_F(NoticesWithRedo, LeaveAnOlderViewItsState) {

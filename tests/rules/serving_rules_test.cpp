@@ -214,7 +214,8 @@ TEST_F(N5, AMessageCarriesTheNoticesUpToItsStateAndNoneLater) {
   const Snapshot second = commit(q);
   for (const Snapshot& state : {first, second}) {
     visible.advance(state, {});
-    const protocol::ServerMessage message = mailbox.compose(0).value();
+    coherence::RedoWish none;
+    const protocol::ServerMessage message = mailbox.compose(0, none).value();
     EXPECT_EQ(message.visible, state.commit());
     EXPECT_THAT(message.notices.changes,
                 testing::ElementsAre(testing::Field(&protocol::Change::commit, state.commit())));

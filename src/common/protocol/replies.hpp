@@ -173,7 +173,7 @@ inline constexpr Duration contested_for = std::chrono::seconds(10);
 struct Notices {
   std::vector<Anchor> anchors;
   std::vector<PageObjects> recalled;  // No longer retained, since these are about to change.
-  std::vector<Change> changes;        // In commit order.
+  std::vector<Change> changes;        // In commit order for each page.
   std::vector<Loss> losses;
   std::vector<Touch> touches;        // In commit order. A message has all of a commit's or none.
   std::vector<Key> lapsed;           // Watches given up, and relied-on check-outs checked in.

@@ -19,23 +19,28 @@ struct Heading {
 
 }  // namespace
 
-// One change: its commit, its heading, and then a word for each range, or one for the whole pages.
+// One change: its commit and its heading. Then a word for the whole pages, or else two for where
+// its redo is and one for each range.
 class ChangeQueue::Record {
  public:
+  static constexpr std::size_t redo_words = sizeof(Bytes) / sizeof(Word);
+
   Record(std::span<const Word> words, std::size_t at)
       : commit_(words[at]),
         heading_(std::bit_cast<Heading>(words[at + 1])),
-        rest_(words.subspan(at + 2, is_whole() ? 1 : heading_.ranges)) {}
+        rest_(words.subspan(at + 2, is_whole() ? 1 : redo_words + heading_.ranges)) {}
 
   [[nodiscard]] CommitNumber commit() const { return commit_; }
   [[nodiscard]] std::size_t words() const { return 2 + rest_.size(); }
+  // It may have been freed.
+  [[nodiscard]] Bytes redo() const {
+    return is_whole() ? Bytes() : std::bit_cast<Bytes>(std::array{rest_[0], rest_[1]});
+  }
 
-  [[nodiscard]] ObjectSet objects() const {
-    if (is_whole()) return ObjectSet::all();
-    ObjectSet::Ranges ranges;
-    ranges.reserve(rest_.size());
-    for (const Word word : rest_) ranges.push_back(std::bit_cast<ObjectSet::Range>(word));
-    return ObjectSet::parse(std::move(ranges));
+  void add_objects_to(ObjectSet& objects) const {
+    if (is_whole()) return objects.add(ObjectSet::all());
+    for (const Word word : rest_.subspan(redo_words))
+      objects.add(std::bit_cast<ObjectSet::Range>(word));
   }
 
   template <class Each>
@@ -53,11 +58,13 @@ class ChangeQueue::Record {
   std::span<const Word> rest_;
 };
 
-void ChangeQueue::add(PageId page, CommitNumber commit, const ObjectSet& objects) {
+void ChangeQueue::add(PageId page, CommitNumber commit, const ObjectSet& objects, Bytes logged) {
   const ObjectSet::Ranges& ranges = objects.ranges();
-  auto word = extend(2 + ranges.size()).begin();
+  auto word = extend(2 + Record::redo_words + ranges.size()).begin();
   *word++ = commit;
   *word++ = std::bit_cast<Word>(Heading{page, static_cast<std::uint32_t>(ranges.size())});
+  for (const Word half : std::bit_cast<std::array<Word, Record::redo_words>>(logged))
+    *word++ = half;
   for (const ObjectSet::Range range : ranges) *word++ = std::bit_cast<Word>(range);
 }
 
@@ -77,22 +84,31 @@ void ChangeQueue::note_end() {
   end_.store(hint_of(words_.data() + words_.size()), std::memory_order_relaxed);
 }
 
-std::vector<protocol::Change> ChangeQueue::send_through(CommitNumber commit) {
+std::vector<protocol::Change> ChangeQueue::send_through(CommitNumber commit, RedoWish& wish) {
   std::vector<protocol::Change> changes;
   warm_all(std::span(words_).subspan(sent_.words));
   while (sent_.words < words_.size()) {
     const Record record(words_, sent_.words);
     if (record.commit() > commit) break;
     if (changes.empty()) changes.reserve(size_ - sent_.changes);
-    record.for_each_page(
-        [&](PageId page) { changes.push_back({page, record.commit(), record.objects()}); });
-    sent_ = {sent_.words + record.words(), sent_.changes + 1, record.commit()};
+    record.for_each_page([&](PageId page) {
+      protocol::Change& change = changes.emplace_back();
+      change.page = page;
+      change.commit = record.commit();
+      record.add_objects_to(change.objects);
+      if (const Bytes redo = record.redo(); !redo.empty() && wish.takes(change, redo.size())) {
+        strake::warm(redo, 256);
+        change.redo = Buffer::borrow(redo);
+      }
+    });
+    sent_ = {sent_.words + record.words(), sent_.changes + 1,
+             std::max(sent_.newest, record.commit())};
   }
   return changes;
 }
 
 void ChangeQueue::drop_through(CommitNumber commit) {
-  Sent seen = commit >= sent_.last ? sent_ : Sent{};
+  Sent seen = commit >= sent_.newest ? sent_ : Sent{};
   while (seen.words < sent_.words) {
     const Record record(words_, seen.words);
     if (record.commit() > commit) break;
@@ -122,8 +138,9 @@ std::optional<ObjectId> ChangeQueue::overwritten(
     record.for_each_page([&](PageId page) {
       const auto read = std::ranges::lower_bound(reads, page, {}, &protocol::PageObjects::page);
       if (read == reads.end() || read->page != page) return;
-      if (const auto serial = record.objects().overlap(read->objects))
-        found = object_id(page, *serial);
+      ObjectSet objects;
+      record.add_objects_to(objects);
+      if (const auto serial = objects.overlap(read->objects)) found = object_id(page, *serial);
     });
     at += record.words();
   }

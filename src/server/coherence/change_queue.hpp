@@ -2,23 +2,26 @@
 #include <atomic>
 #include <vector>
 
+#include "coherence/redo_wish.hpp"
 #include "coherence/warm.hpp"
 #include "protocol/replies.hpp"
 
 namespace strake::coherence {
 
-// The changes that one client has yet to see, in commit order. The first of them have been sent.
+// The changes that one client has yet to see. The first of them have been sent. They are in commit
+// order for each page, and those of one visible state all come before the next one's.
 // A commit may add to thousands of these queues, so each is one array of words. Not thread-safe.
 class ChangeQueue {
  public:
-  void add(PageId page, CommitNumber commit, const ObjectSet& objects);
+  // `logged` is the change's redo, as Store::logged_redo() gave it.
+  void add(PageId page, CommitNumber commit, const ObjectSet& objects, Bytes logged);
   // Page `first + i` has changed entirely, for each bit `i` of `pages`. That counts as one change.
   void add_whole(PageId first, std::uint64_t pages, CommitNumber commit);
   // Any thread may call this at any time, to have the next addition meet no memory miss.
-  void warm() const { warm_to_write(end_.load(std::memory_order_relaxed), 4 * sizeof(Word)); }
+  void warm() const { warm_to_write(end_.load(std::memory_order_relaxed), 8 * sizeof(Word)); }
 
   // Gives those up to `commit` that have not been sent.
-  [[nodiscard]] std::vector<protocol::Change> send_through(CommitNumber commit);
+  [[nodiscard]] std::vector<protocol::Change> send_through(CommitNumber commit, RedoWish& wish);
   // Drops those up to `commit` that have been sent.
   void drop_through(CommitNumber commit);
   void clear();
@@ -42,7 +45,7 @@ class ChangeQueue {
   struct Sent {
     std::size_t words = 0;
     std::size_t changes = 0;
-    CommitNumber last = 0;
+    CommitNumber newest = 0;
   } sent_;
 };
 

@@ -407,17 +407,19 @@ class CopyTable::Publication {
       changed_ |= bit(redo.page);
       notices_[redo.page % run_pages] = {&redo};
     }
-    if ((run.ever_cached & changed_) != 0) find_holders(writer);
+    find_holders(writer);
   }
 
   // Chooses the pages whose notices name objects.
-  void spend(std::size_t& budget, OutdatedPages& outdated) {
+  void spend(CommitNumber commit, std::size_t& budget, OutdatedPages& outdated) {
     if (budget > 0) count_holders();
     for (const PageRedo& redo : redos_) {
       if (budget == 0) return probe<"notices posted by the run">();
       named_ |= bit(redo.page);
-      const std::size_t holders = notices_[redo.page % run_pages].holders;
+      Mailbox::Notice& notice = notices_[redo.page % run_pages];
+      const std::size_t holders = notice.holders;
       if (holders == 0) continue;
+      notice.logged = table_.store_.logged_redo(redo.page, commit);
       outdated.push_back({redo.page, holders});
       steps_taken += holders;
       budget -=
@@ -537,8 +539,12 @@ CopyTable::OutdatedPages CopyTable::publish(std::span<const PageRedo> redos, Com
     }
     run.writer = writer;
     run.written = now;
+    const auto may_be_cached = [&](const PageRedo& redo) {
+      return (run.ever_cached & bit(redo.page)) != 0;
+    };
+    if (std::ranges::none_of(some, may_be_cached)) return;
     Publication publication(*this, run, some, writer);
-    publication.spend(budget, outdated);
+    publication.spend(commit, budget, outdated);
     publication.post(commit);
   });
   return outdated;

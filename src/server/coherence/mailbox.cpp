@@ -93,20 +93,21 @@ bool Mailbox::is_urgent() const {
   });
 }
 
-std::optional<protocol::ServerMessage> Mailbox::compose(std::size_t pending_replies) {
+std::optional<protocol::ServerMessage> Mailbox::compose(std::size_t pending_replies,
+                                                        RedoWish& wish) {
   const Latched latched(latch_);
   if (!open_) return std::nullopt;
-  return next_message(pending_replies);
+  return next_message(pending_replies, wish);
 }
 
-protocol::ServerMessage Mailbox::next_message(std::size_t pending_replies) {
+protocol::ServerMessage Mailbox::next_message(std::size_t pending_replies, RedoWish& wish) {
   // Loaded under the latch, so it is no older than any snapshot that has been posted.
   const auto [visible, attested] = visible_.heading();
   protocol::ServerMessage message{.visible = visible,
                                   .attested = attested,
                                   .renewed = renewed_,
                                   .notices = std::exchange(notices_, {})};
-  message.notices.changes = changes_.send_through(visible);
+  message.notices.changes = changes_.send_through(visible, wish);
   std::erase_if(answers_, [&](protocol::Answer& answer) {
     if (!is_ready(answer, message.visible)) return false;
     message.answers.push_back(std::move(answer));
@@ -176,7 +177,7 @@ std::uint64_t Mailbox::post_notices(std::span<const Notice> notices, std::uint64
   std::uint64_t tracked = 0;
   for (; open_ && chosen != 0; chosen &= chosen - 1) {
     const int index = std::countr_zero(chosen);
-    const auto& [redo, holders] = notices[index];
+    const auto& [redo, holders, logged] = notices[index];
     const bool behind = changes_.size() >= limits_.unseen_changes;
     if (behind) probe<"copy dropped for a client that is behind">();
     const std::size_t ranges = redo->objects.ranges().size();
@@ -184,7 +185,7 @@ std::uint64_t Mailbox::post_notices(std::span<const Notice> notices, std::uint64
         (ranges > few_ranges && ranges * holders > most_ranges_for_all)) {
       changes_.add_whole(redo->page, 1, commit);
     } else {
-      changes_.add(redo->page, commit, redo->objects);
+      changes_.add(redo->page, commit, redo->objects, logged);
       tracked |= std::uint64_t{1} << index;
     }
   }
@@ -311,7 +312,7 @@ void Mailbox::silence() {
 }
 
 void Mailbox::drop_all() {
-  if (!answers_.empty()) parting_.message = next_message(0);
+  if (RedoWish none; !answers_.empty()) parting_.message = next_message(0, none);
   open_ = false;
   notices_ = {};
   changes_.clear();

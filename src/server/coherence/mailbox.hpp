@@ -73,6 +73,7 @@ class Mailbox {
   struct Notice {
     const PageRedo* redo = nullptr;
     std::size_t holders = 0;
+    Bytes logged;  // As Store::logged_redo() gives it.
   };
   struct Outlook {
     bool closed = false;
@@ -92,7 +93,8 @@ class Mailbox {
   // Gives the next pending reply only if `take_pending_reply`.
   [[nodiscard]] Outlook look(bool take_pending_reply);
   // The next message, which must then be sent. It will also answer `pending_replies`.
-  [[nodiscard]] std::optional<protocol::ServerMessage> compose(std::size_t pending_replies);
+  [[nodiscard]] std::optional<protocol::ServerMessage> compose(std::size_t pending_replies,
+                                                               RedoWish& wish);
 
   void post(MessageNumber request, protocol::Reply reply);
   void post(PendingReply pending_reply);
@@ -152,7 +154,7 @@ class Mailbox {
 
  private:
   void add_view(Key key, Snapshot snapshot, Time now) STRAKE_REQUIRES(latch_);
-  [[nodiscard]] protocol::ServerMessage next_message(std::size_t pending_replies)
+  [[nodiscard]] protocol::ServerMessage next_message(std::size_t pending_replies, RedoWish& wish)
       STRAKE_REQUIRES(latch_);
   void drop_all() STRAKE_REQUIRES(latch_);
   // Leaves the keys that are not of views.

@@ -4,7 +4,6 @@
 
 #include "base/probe.hpp"
 #include "core/parts.hpp"
-#include "serving/attach_redo.hpp"
 #include "serving/gather.hpp"
 
 namespace strake::serving {
@@ -66,12 +65,13 @@ std::optional<PendingReply> Session::next_pending_reply() {
     std::exchange(transport_, nullptr)->close();
   } else if (pending_reply) {
     ++pending_replies_;
-  } else if (auto message = urgent ? mailbox.compose(0) : std::nullopt) {
-    if (congested) message->held_back = mailbox.first_waiting();
-    if (!message->notices.changes.empty() && dependencies_.host.now() < redo_until_) {
-      attach_redo(dependencies_.store, with_redo_, nullptr, message->notices.changes);
+  } else if (urgent) {
+    if (!with_redo_.empty() && dependencies_.host.now() >= redo_until_) with_redo_.clear();
+    coherence::RedoWish wish(dependencies_.store, with_redo_, nullptr);
+    if (auto message = mailbox.compose(0, wish)) {
+      if (congested) message->held_back = mailbox.first_waiting();
+      send(std::move(*message));
     }
-    send(std::move(*message));
   }
   return std::move(pending_reply);
 }
@@ -166,17 +166,17 @@ void Session::finish_on_disk(const PendingReply& pending_reply, const Job::Turn&
 void Session::finish_pending_reply(const PendingReply& pending_reply, protocol::Reply reply) {
   const Latched latched(latch_);
   --pending_replies_;
-  auto message = holder_->mailbox.compose(1);
-  if (!message) return;
-  if (auto* pages = std::get_if<protocol::Pages>(&reply)) {
-    const auto& gathering = std::get<Gathering>(pending_reply.work);
-    track(gathering, *pages);
-    if (!gathering.fetch.bulk) {
-      with_redo_ = gathering.fetch.with_redo;
-      redo_until_ = dependencies_.host.now() + redo_outlasts_a_fetch;
-      attach_redo(dependencies_.store, with_redo_, &gathering, message->notices.changes);
-    }
+  auto* pages = std::get_if<protocol::Pages>(&reply);
+  const auto* gathering = pages != nullptr ? &std::get<Gathering>(pending_reply.work) : nullptr;
+  std::span<const PageId> with_redo;
+  if (gathering != nullptr && !gathering->fetch.bulk) {
+    with_redo = with_redo_ = gathering->fetch.with_redo;
+    redo_until_ = dependencies_.host.now() + redo_outlasts_a_fetch;
   }
+  coherence::RedoWish wish(dependencies_.store, with_redo, gathering);
+  auto message = holder_->mailbox.compose(1, wish);
+  if (!message) return;
+  if (pages != nullptr) track(*gathering, *pages);
   message->answers.push_back({pending_reply.request, std::move(reply)});
   send(std::move(*message));
 }

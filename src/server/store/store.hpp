@@ -277,10 +277,6 @@ class Store {
   // bytes may be used under any guard that has found folded_through() to be before `commit`.
   [[nodiscard]] Bytes logged_redo(PageId page, CommitNumber commit) const;
   [[nodiscard]] CommitNumber folded_through() const;
-  // Sets each of `records` to what one of `commits` logged for the page, if that is still in
-  // memory.
-  void find_redo(PageId page, std::span<const CommitNumber> commits,
-                 std::span<Buffer> records) const;
   // The size of the page's image at its head: zero if it has no objects, and a little too high if
   // it is not cached. Nothing if that takes building it, or it is damaged or set aside. No I/O.
   [[nodiscard]] std::optional<std::size_t> page_size(PageId page) const;

@@ -53,11 +53,6 @@ std::optional<PageView> PageReader::find(PageId page) {
   return view;
 }
 
-void Store::find_redo(PageId page, std::span<const CommitNumber> commits,
-                      std::span<Buffer> records) const {
-  state_->contents.index.find_redo(page, commits, records);
-}
-
 std::optional<std::size_t> Store::page_size(PageId page) const {
   PageIndex& index = state_->contents.index;
   if (index.damage().has(page) || !index.aside().list(page).images.empty()) return std::nullopt;

@@ -377,16 +377,6 @@ Bytes PageIndex::logged_redo(PageId id, CommitNumber commit) {
   return version != nullptr ? version->change.redo.bytes() : Bytes();
 }
 
-void PageIndex::find_redo(PageId id, std::span<const CommitNumber> commits,
-                          std::span<Buffer> records) {
-  Shard& shard = shard_of(id);
-  const MutexLock lock(shard.mutex);
-  Chain* chain = find_in(shard.chains, id);
-  for (std::size_t i = 0; chain != nullptr && i < commits.size(); ++i) {
-    if (const Version* version = chain->exactly(commits[i])) records[i] = version->change.redo;
-  }
-}
-
 // Most changes have been folded along with an earlier one, so this runs far more often than a fold.
 std::vector<PageId> PageIndex::unfolded_among(std::span<const PageChange> changes) {
   std::vector<PageId> pages;

@@ -48,7 +48,6 @@ class PageIndex {
                                                          CommitNumber through);
   // As in Store.
   [[nodiscard]] Bytes logged_redo(PageId id, CommitNumber commit);
-  void find_redo(PageId id, std::span<const CommitNumber> commits, std::span<Buffer> records);
   // The pages that have any of these changes unfolded, ascending.
   [[nodiscard]] std::vector<PageId> unfolded_among(std::span<const PageChange> changes);
   [[nodiscard]] ImageAddress base_address(PageId id);
