@@ -76,6 +76,23 @@ TEST_F(Watching, MetricsAndHealthAreOnLoopback) {
                     ContainsRegex("\nstrake_log_flush_seconds_count [1-9]")));
 }
 
+TEST_F(Watching, MetricsCountWhatTheStatusLists) {
+  const Claim claim = db.claim(parts[0], "editing");
+  std::ignore = db.check_out(parts[1]);
+  View view = db.begin_view();
+  std::ignore = view.share();
+  const auto listed = status();
+  for (const char* rows : {"claims", "check_outs", "snapshots"}) {
+    EXPECT_EQ(listed.at(rows).size(), 1U) << rows;
+    EXPECT_EQ(listed.at("totals").at(rows), 1) << rows;
+  }
+  EXPECT_EQ(listed.at("totals").at("sessions"), listed.at("sessions").size());
+  EXPECT_THAT(get("/metrics"),
+              AllOf(HasSubstr("\nstrake_claims 1\n"), HasSubstr("\nstrake_check_outs 1\n"),
+                    HasSubstr("\nstrake_snapshots 1\n"), ContainsRegex("\nstrake_sessions [1-9]"),
+                    ContainsRegex("\nstrake_oldest_snapshot_seconds [0.]*[1-9]")));
+}
+
 TEST(HotPages, OutlastTheirNeighboursAndThenFade) {
   core::HotPages pages;
   const Time now(100s);

@@ -450,7 +450,7 @@ void Core::on_timer(Time now) {
 }
 
 std::shared_ptr<const Report> Core::report(Time now) const {
-  return std::make_shared<Report>(*state_, now);
+  return std::make_shared<Report>(*state_, now, Report::Detail::totals);
 }
 
 Core::Effects Core::take_effects() {

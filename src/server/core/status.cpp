@@ -10,7 +10,7 @@ constexpr std::size_t most_hot_pages = 10;
 
 }  // namespace
 
-Report::Report(const Parts& core, Time now)
+Report::Report(const Parts& core, Time now, Detail detail)
     : state(core.publisher.witness()),
       time_of_day(core.store.time_of_day()),
       callback_delays(core.callbacks.delays()),
@@ -37,9 +37,11 @@ Report::Report(const Parts& core, Time now)
                {"watch_lapses", core.watches.lapses()},
                {"tracked_runs", core.copies.size()},
                {"held_ranges", core.copies.held_ranges()}} {
+  add_totals(core, now);
+  add_waits(core.transactions, core.sessions, now);
+  if (detail == Detail::totals) return;
   clients.reserve(core.sessions.connected().size());
   for (const auto& [id, session] : core.sessions.connected()) add_session(*session, now);
-  add_waits(core.transactions, core.sessions, now);
   add_claims(core.claims, now);
   for (const auto& [slot, check_out] : core.check_out_table.all()) check_outs.push_back(check_out);
   for (const HotPages::Page& page : core.publisher.notifier().hottest(most_hot_pages, now)) {
@@ -56,6 +58,23 @@ std::size_t Report::weight() const {
   for (const Claim& row : claims) bytes += sizeof(row) + row.holder.size() + row.ranges;
   bytes += check_outs.size() * sizeof(CheckedOut);
   return bytes;
+}
+
+void Report::add_totals(const Parts& core, Time now) {
+  totals = {.sessions = core.sessions.connected().size(),
+            .claims = core.claims.all().size(),
+            .check_outs = core.check_out_table.all().size()};
+  for (const auto& [slot, check_out] : core.check_out_table.all()) {
+    totals.oldest_check_out =
+        std::max<Duration>(totals.oldest_check_out, time_of_day - check_out->since);
+  }
+  // Views begin and end outside the core, where a shared count would cost each of them.
+  for (const auto& [id, session] : core.sessions.connected()) {
+    for (const auto& [key, view] : session->mailbox().views()) {
+      ++totals.snapshots;
+      totals.oldest_snapshot = std::max(totals.oldest_snapshot, now - view.since);
+    }
+  }
 }
 
 void Report::add_session(const Session& session, Time now) {

@@ -53,13 +53,25 @@ struct Report {
     Duration age{};
   };
 
+  struct Totals {
+    std::size_t sessions = 0;
+    std::size_t claims = 0;
+    std::size_t check_outs = 0;
+    std::size_t snapshots = 0;
+    Duration oldest_check_out{};
+    Duration oldest_snapshot{};
+  };
+  // A monitor asks often, and needs no row for each session, claim, check-out or snapshot.
+  enum class Detail : std::uint8_t { rows, totals };
+
   Report() = default;  // Of a server that does not serve.
-  Report(const Parts& core, Time now);
+  Report(const Parts& core, Time now, Detail detail = Detail::rows);
   [[nodiscard]] std::string to_json(const StoreStatus& store, const HostReport& host) const;
   // About the bytes that it takes, or that were read to make it.
   [[nodiscard]] std::size_t weight() const;
 
   protocol::Witness state;
+  Totals totals;
   std::vector<Client> clients;
   std::vector<Wait> waits;
   std::vector<Laggard> laggards;
@@ -79,6 +91,7 @@ struct Report {
   std::vector<std::pair<const char*, std::uint64_t>> counters;
 
  private:
+  void add_totals(const Parts& core, Time now);
   void add_session(const Session& session, Time now);
   void add_waits(const Transactions& transactions, const Sessions& sessions, Time now);
   void add_claims(const ClaimTable& table, Time now);

@@ -17,6 +17,15 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 // Many readers of JSON round a number above 2^53.
 std::string in_quotes(ObjectId id) { return fmt::to_string(fmt::underlying(id)); }
 
+Json describe(const Report::Totals& totals) {
+  return {{"sessions", totals.sessions},
+          {"claims", totals.claims},
+          {"check_outs", totals.check_outs},
+          {"snapshots", totals.snapshots},
+          {"oldest_check_out_seconds", seconds(totals.oldest_check_out)},
+          {"oldest_snapshot_seconds", seconds(totals.oldest_snapshot)}};
+}
+
 Json describe(const Report::Client& client) {
   return {
       {"session", client.session},           {"account", client.peer.account},
@@ -191,6 +200,7 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
   for (const HostReport::Threads& threads : host.threads) {
     json["threads"][threads.kind] = describe(threads);
   }
+  json["totals"] = describe(totals);
   json["lock_waits"] = describe(waits, &Wait::waited);
   json["slow_callbacks"] = describe(laggards, &Laggard::delay);
   json["hot_pages"] = describe(hot_pages, [](const HotPage& page) { return page.counts.outdated; });
@@ -201,8 +211,10 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
   json["check_outs"] = describe(std::move(aged), &AgedCheckOut::age);
   json["snapshots"] = describe(snapshots, &Reader::age);
   json["sessions"] = describe(clients, busy);
+  const auto links =
+      clients.empty() || !host.measure_links ? HostReport::Links() : host.measure_links();
   for (Json& session : json["sessions"]) {
-    const auto* link = find_in(host.links, session["address"].get<std::string>());
+    const auto* link = find_in(links, session["address"].get<std::string>());
     session.update(describe(link != nullptr ? *link : HostReport::Link{}));
   }
   return json.dump(-1, ' ', true, Json::error_handler_t::replace);

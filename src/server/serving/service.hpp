@@ -126,6 +126,7 @@ class Service {
   [[nodiscard]] core::CatalogueNames& names();
   // Gives the next time.
   [[nodiscard]] Time on_timer();
+  // For a monitor, so it has totals in place of most rows.
   [[nodiscard]] std::shared_ptr<const core::Report> report();
 
  private:

@@ -1,4 +1,5 @@
 #pragma once
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -28,6 +29,7 @@ struct HostReport {
     std::uint64_t bytes_sent = 0;
     Duration round_trip{};
   };
+  using Links = HashMap<std::string, Link>;  // By the client's address.
 
   // What an operator should act on. Whatever a user has named must be in double quotes, by which
   // /health leaves it out.
@@ -37,7 +39,8 @@ struct HostReport {
   Latencies worker_waits;  // Of requests that have arrived, until a worker takes them up.
   LineFigures fresh_work;  // That has given way to begun work.
   std::vector<Threads> threads;
-  HashMap<std::string, Link> links;  // By the client's address.
+  // It takes a system call for each client. Only the reply to a client's request may call it.
+  std::function<Links()> measure_links;
   std::optional<Archive> archive;
   std::string metrics_address;
 };

@@ -74,10 +74,10 @@ void Connection::dismiss(const protocol::Failure& last_words) {
   Task::wake();
 }
 
-void Connection::describe(core::HostReport& report) {
+void Connection::describe(core::HostReport::Links& links) {
   const Latched hold(latch_);
   if (incoming_client_)
-    report.links[peer_.address] = measure_link(incoming_client_->channel->descriptor());
+    links[peer_.address] = measure_link(incoming_client_->channel->descriptor());
 }
 
 void Connection::send(const protocol::ServerFrame& frame) {

@@ -35,7 +35,7 @@ class Connection final : public Task, public serving::Transport {
   // It ends in its next turn.
   void dismiss(const protocol::Failure& last_words);
   // Adds its traffic and its round trip, as TCP has measured them.
-  void describe(core::HostReport& report);
+  void describe(core::HostReport::Links& links);
 
  private:
   void send(const protocol::ServerFrame& frame) override;

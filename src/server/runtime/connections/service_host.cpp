@@ -34,7 +34,11 @@ ServiceHost::ServiceHost(core::Settings settings, std::size_t pool_bytes, Store&
   server_health_.set_client_reporter([this](core::HostReport& report) {
     report.worker_waits = workers_.waits();
     report.fresh_work = workers_.backlog();
-    for (const auto& [id, connection] : connections()) connection->describe(report);
+    report.measure_links = [this] {
+      core::HostReport::Links links;
+      for (const auto& [id, connection] : connections()) connection->describe(links);
+      return links;
+    };
   });
 }
 

@@ -15,7 +15,8 @@ namespace strake::server {
 // Answers GET /metrics and GET /health over plain HTTP, on a thread of its own.
 class Monitor {
  public:
-  // The JSON of `strake status`, or nothing if the server does not answer.
+  // The JSON of `strake status`, whose lists may be left out, or nothing if the server does not
+  // answer.
   using Source = std::function<std::optional<std::string>()>;
 
   // Throws CannotListen.
