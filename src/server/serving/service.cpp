@@ -1,5 +1,6 @@
 #include "serving/service.hpp"
 
+#include "coherence/warm.hpp"
 #include "core/parts.hpp"
 #include "serving/core_gate.hpp"
 #include "serving/descent.hpp"
@@ -123,6 +124,11 @@ void Service::on_message(Session& session, protocol::ClientMessage message) {
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): a session is opaque to the host.
 void Service::respond(Session& session) { session.respond(); }
+
+void Service::warm(const Session& session) {
+  coherence::warm_to_write(coherence::hint_of(&session), sizeof session);
+  coherence::warm_to_write(coherence::hint_of(&session.holder()), sizeof session.holder());
+}
 
 void Service::on_close(Session& session) {
   state_->gate().visit([&](core::Core& core, Time now) { core.on_close(session.holder().id, now); },

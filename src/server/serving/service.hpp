@@ -112,6 +112,8 @@ class Service {
   void on_heartbeat(Session& session, Time heard);
   // The memory of the session's requests whose replies are yet to be begun.
   [[nodiscard]] std::size_t waiting_bytes(Session& session);
+  // Starts the memory misses of the session's next message.
+  static void warm(const Session& session);
   // Sends what the session has waiting.
   void respond(Session& session);
   // The connection has ended. This may follow Transport::close().

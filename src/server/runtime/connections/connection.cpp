@@ -37,6 +37,7 @@ Connection::Connection(std::uint64_t id, IncomingClient incoming_client, Service
     : id_(id),
       peer_(incoming_client.peer),
       host_(host),
+      channel_hint_(coherence::hint_of(incoming_client.channel.get())),
       incoming_client_(std::move(incoming_client)),
       memory_(host.pool_, id, peer_, [this] {
         ousted_ = true;
@@ -135,7 +136,14 @@ void Connection::weigh() {
   end();
 }
 
+void Connection::warm_up() const {
+  coherence::warm_to_write(coherence::hint_of(this), sizeof *this);
+  coherence::warm_to_write(channel_hint_, sizeof(net::Channel));
+  if (session_) serving::Service::warm(*session_);
+}
+
 void Connection::run(Reasons reasons) {
+  warm_up();
   try {
     if (!std::exchange(watched_, true)) {
       const Latched hold(latch_);
@@ -217,7 +225,7 @@ bool Connection::has_next() {
     untaken_ = 0;
   }
   if (may_take_in()) take_in();
-  return next_.has_value();
+  return next_ != nullptr;
 }
 
 bool Connection::may_take_in() {
@@ -236,7 +244,8 @@ void Connection::take_in() {
   std::optional<Buffer> message = intake_.next();
   while (!message && read_frame()) message = intake_.next();
   if (!message) return;
-  next_ = decode<protocol::ClientMessage>(Decoder(*message, message->size() / 4 * 3));
+  next_ = std::make_unique<protocol::ClientMessage>(
+      decode<protocol::ClientMessage>(Decoder(*message, message->size() / 4 * 3)));
   said_goodbye_ = std::holds_alternative<protocol::Goodbye>(next_->request);
   if (message->size() > large_message) untaken_ = message->size();
 }

@@ -2,6 +2,7 @@
 #include <optional>
 
 #include "base/latch.hpp"
+#include "coherence/warm.hpp"
 #include "net/intake.hpp"
 #include "runtime/connections/fresh_work.hpp"
 #include "runtime/connections/incoming_client.hpp"
@@ -45,6 +46,8 @@ class Connection final : public Task, public serving::Transport {
   void close() override;
 
   void run(Reasons reasons) override;
+  // Starts the memory misses of a turn, so that they overlap with each other and with its read.
+  void warm_up() const;
   // Says whether the service should hear that it may build pages again.
   [[nodiscard]] bool write(Reasons reasons);
   void read(Reasons reasons);
@@ -69,9 +72,10 @@ class Connection final : public Task, public serving::Transport {
   const std::uint64_t id_;
   const core::Peer peer_;
   ServiceHost& host_;
+  const coherence::Hint channel_hint_;
 
   // These belong to the task's turns.
-  std::optional<protocol::ClientMessage> next_;  // It has been taken in, and waits.
+  std::unique_ptr<protocol::ClientMessage> next_;  // It has been taken in, and waits.
   bool watched_ = false;
   bool unread_ = true;  // More may have come than has been read.
   bool hung_up_ = false;
