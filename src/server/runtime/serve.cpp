@@ -57,13 +57,10 @@ std::size_t connections_within(std::size_t file_limit) {
 
 // One for each CPU. Under a quota, more would only spend it early and then all stand still
 // together. But a second must be there to read heartbeats while the first is in the core.
-std::size_t workers_within(std::size_t file_limit) {
+std::size_t worker_count() {
   constexpr std::size_t fewest = 2;
   constexpr std::size_t most = 32;
-  // Each keeps three files open. They get a quarter of what a modest limit has to spare.
-  constexpr std::size_t modest_limit = 256;
-  const std::size_t affordable = (file_limit - std::min(file_limit, modest_limit)) / 4 / 3;
-  return std::clamp(std::min(net::cpu_share(), affordable), fewest, most);
+  return std::clamp(net::cpu_share(), fewest, most);
 }
 
 // The size of each pool that connections share.
@@ -233,8 +230,7 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
     if (archive) mark_what_archive_lacks(server_health.archive(), *archive, store);
     const Lineage lineage = lineage_of(folder.directory());
     std::optional<AnchorKeeper::Running> anchoring;  // It outlasts the last commit.
-    Engine engine(folder, lineage, store, options.store, workers_within(file_limit), health, anchor,
-                  alarm);
+    Engine engine(folder, lineage, store, options.store, worker_count(), health, anchor, alarm);
     AccountService account_service(
         folder, store, std::move(accounts), engine.host(), server_health,
         {choice, archive, options.archive_required, server_health, [&] { context.stop(); }}, alarm);

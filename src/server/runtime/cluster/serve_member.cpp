@@ -56,7 +56,7 @@ void serve_member(const ServeOptions& options, const Folder& folder, Descriptor 
       options.archive, folder, file.membership.history, accounts_if_any(folder));
   const ArchiveWatch watch(archive, folder, file.membership.history, alarm);
   alarm.rethrow_if_sounded();
-  Workers workers(workers_within(file_limit), alarm);
+  Workers workers(worker_count(), alarm);
   Routing routing({});
   const std::size_t capacity = connections_within(file_limit);
   Listener listener(context, std::move(acceptor), folder, capacity, routing,
