@@ -108,7 +108,9 @@ class Cluster:
         self.moving = threading.Lock()
         self.stopping = threading.Event()
         self.mover = threading.Thread(target=self.follow_roles)
-        self.environment = dict(os.environ)
+        anchors = archive.with_name("anchors")
+        anchors.mkdir()
+        self.environment = os.environ | {"STRAKE_ANCHORS": str(anchors)}
         if options.force_ms is not None:
             mock = (options.build / "bin/strake_slow_force.so").resolve(strict=True)
             self.environment["LD_PRELOAD"] = str(mock)
@@ -133,8 +135,14 @@ class Cluster:
         self.stopping.set()
         if self.mover.is_alive():
             self.mover.join()
-        for member in self.members:
-            if member.process and member.process.poll() is None:
+        running = [one for one in self.members if one.process and one.process.poll() is None]
+        for member in running:
+            member.signal(signal.SIGCONT)
+            member.process.terminate()  # One that is killed leaves its etcd's folder behind.
+        for member in running:
+            try:
+                member.process.wait(30)
+            except subprocess.TimeoutExpired:
                 member.signal(signal.SIGKILL)
 
     def form(self):
