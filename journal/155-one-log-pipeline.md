@@ -46,6 +46,7 @@ would rise from 3 rounds to 4. There the next force waits for the archive, as be
 | Overlapping, one on that CPU | 1.61 | 3.15 | 87.7 |
 
 Putting both on the idle CPU looked free, and was wrong: one thread's wake-up queues behind the other's indexing.
+So about half of the forces now run on a shared CPU, where all used to have their own. That was not measured with every CPU busy.
 The last row is the 0.17 ms that the sum predicts, and it landed as "Move every log through one pipeline, and force during a mark".
 
 At full size on a real disk it did not hold (one pair of runs, 0.4.0 against that day's main, so other changes are mixed in):

@@ -65,3 +65,17 @@ or sick primary still recovers.
 My first plan followed at once and ended the service behind. But the old archiver's last pass could then read the successor's groups, and label them with the old epoch.
 
 In the simulator six switchovers in a row drop nobody and reopen no store.
+
+## On real processes
+
+`bench/scripts/failover` with `yard` at 0.17 of peak, 2 million objects, 2 cores for the primary and 1 for each standby, and forces mocked at 0.35 ms.
+One run, on a machine that was busy with builds. It is no test of T31.
+
+| Fault | Longest gap, ms | Note |
+|---|---|---|
+| Switchover | 46; 161 | In the second, the old primary did not answer within 40 ms and was dropped for 0.07 s |
+| The primary is killed | 995; 980 | Edit p99 was normal within 2 s, but for one second of 22 ms after the first |
+| A standby loses its disk | 132 | |
+
+With no fault, no standby was dropped and the archive never fell behind. Of the primary's samples, the member's thread had 16%, the log's threads 16% and the archive's 10%.
+The first is mostly TLS and system calls for the standbys, and a seventh of the last is the check that its files are still in place.

@@ -42,7 +42,8 @@ StoreThreads::StoreThreads(Store& store, std::function<void(Forced)> publish,
   }
   store_.helpers().enlist(std::move(wakers));
   log_threads_ = log_movers;
-  for (int i = 0; i < log_movers; ++i) start("strake-log", &StoreThreads::move_log);
+  start("strake-log", &StoreThreads::move_log_on_own_cpu);
+  start("strake-index", &StoreThreads::move_log);
   start("strake-room", &StoreThreads::make_room);
   for (int i = 0; i < maintainers; ++i) start("strake-clean", &StoreThreads::maintain);
   for (int i = 0; i < readers; ++i) start("strake-fetch", &StoreThreads::read_for_commits);
@@ -66,10 +67,14 @@ void StoreThreads::stop() {
   store_.helpers().enlist({});
 }
 
+// It wakes several times in each force, and must not queue for a CPU (journal/39). On the same CPU,
+// the second thread would queue behind this one's indexing (journal/155).
+void StoreThreads::move_log_on_own_cpu() {
+  net::move_to_cpu_set_aside();
+  move_log();
+}
+
 void StoreThreads::move_log() {
-  // It wakes several times in each force, and must not queue for a CPU (journal/39). On the same
-  // CPU, the second would queue behind the indexing of the first (journal/155).
-  if (!cpu_taken_.exchange(true)) net::move_to_cpu_set_aside();
   set_priority(Priority::urgent);
   for (Time due = never; !stopping_ && !alarm_.sounded();) {
     if (due > now() && !step_wanted_.wait_until(due)) break;

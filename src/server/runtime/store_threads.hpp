@@ -38,6 +38,7 @@ class StoreThreads final : private LogDriver::Host {
   void note_force(Duration took) override { health()->on_flush(took); }
   void await_followers(CommitNumber durable) override { health()->archive().let_through(durable); }
 
+  void move_log_on_own_cpu();
   void move_log();
   void help(Signal& wanted);
   void make_room();
@@ -54,7 +55,6 @@ class StoreThreads final : private LogDriver::Host {
   Signal step_wanted_;
   std::deque<Signal> help_wanted_;  // One for each helper.
   std::atomic<int> log_threads_ = 0;
-  std::atomic<bool> cpu_taken_ = false;  // The one that is set aside.
   LogDriver driver_{store_, *this};
   Mutex resting_;  // Idle readers take turns to look for work.
   Mutex logging_;

@@ -11,7 +11,7 @@ bool Participant::may_rejoin() {
          footprint_.failure->cause == protocol::Cause::unavailable && !client_.link_->interrupted();
 }
 
-void Participant::rejoin() {
+void Participant::rejoin() STRAKE_UNCHECKED {
   Lock lock(client_.mutex_, std::adopt_lock);  // It goes back to the caller.
   try {
     rejoin(lock);
