@@ -25,7 +25,9 @@ def test_grants_and_owners_reach_a_joiner_and_outlast_failovers():
     cluster = Cluster()
     first = cluster.begin()
     admin = strake.connect(cluster.url)
-    deck, secret = (admin.update(lambda tx, n=name: make_block(tx, n)) for name in ("deck", "secret"))
+    deck, secret = (
+        admin.update(lambda tx, n=name: make_block(tx, n)) for name in ("deck", "secret")
+    )
     sub = strake.connect(succeed(cli("user", "add", first.folder, "sub", "--role", "limited")))
     succeed(cluster.cli("grant", "sub", "write", "deck"))
     cluster.grow(first)

@@ -1,6 +1,5 @@
 #include "core/rights/screen.hpp"
 
-#include "base/probe.hpp"
 #include "core/rights/write_check.hpp"
 
 namespace strake::core {
@@ -153,7 +152,6 @@ bool screen_request(const Exchange& exchange, protocol::Request& request) {
   auto* fetch = std::get_if<protocol::Fetch>(&request);
   Denial denial = fetch != nullptr ? screen(*fetch) : std::visit(screen, std::as_const(request));
   if (!denial) return true;
-  probe<"request denied to a limited account">();
   exchange.reply(std::move(*denial));
   return false;
 }
