@@ -185,7 +185,6 @@ LivePage::Owned LivePage::with_room_for(std::size_t edits) const {
   Owned successor = allocate(id_, image_commit_, image_, end().length + edits, stamps());
   successor->stamped_after_ = stamped_after_;
   successor->folded_ = folded_;
-  successor->read_.store(was_read(), std::memory_order_relaxed);
   hand_over(0, *successor);
   return successor;
 }

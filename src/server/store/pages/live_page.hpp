@@ -65,7 +65,7 @@ class LivePage {
   [[nodiscard]] bool take_touch() const {
     return touched_.exchange(false, std::memory_order_relaxed);
   }
-  // Whether anyone has read it since it got its image.
+  // Whether anyone has read it since it was made. If not, it is not worth a successor.
   [[nodiscard]] bool was_read() const { return read_.load(std::memory_order_relaxed); }
   // Without the image.
   [[nodiscard]] std::size_t memory_bytes() const;

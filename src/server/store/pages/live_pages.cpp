@@ -37,6 +37,7 @@ void LivePages::advance(Chain& chain) {
   const auto edits = LivePage::count_edits(records);
   if (!edits) return drop(chain);
   if (!chain.live.page->has_room_for(*edits)) {
+    if (!chain.live.page->was_read()) return drop(chain);
     probe<"live page outgrew its list">();
     replace(chain, chain.live.page->with_room_for(*edits), chain.live.image);
   }

@@ -22,7 +22,7 @@ class LivePages {
   // For the version that has just been appended to a live chain. The page may cease to be live.
   void advance(Chain& chain);
   // Moves a live page on to this version's image, if that is later than its own. It ceases to be
-  // live if the version is not cached, or nobody has read the page since its last image.
+  // live if the version is not cached, or nobody has read the page of late.
   void rebase(Chain& chain, Version& image);
   void drop(Chain& chain);
 
