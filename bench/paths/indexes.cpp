@@ -1,3 +1,6 @@
+#include <stop_token>
+#include <thread>
+
 #include <fmt/format.h>
 
 #include "bench/paths/lab.hpp"
@@ -63,6 +66,54 @@ void time_big_index(Lab& lab) {
   in_tenths(database, count, unbind);  // It is too large to drop at once.
 }
 
+std::string random_key(Random& random) {
+  std::string key(22, ' ');  // As long as the global ids of CAD models.
+  for (char& byte : key) byte = static_cast<char>(random.below(256));
+  return key;
+}
+
+void add_keys_until(Database database, IndexId index, Random random, const std::stop_token& stop) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+    const std::string key = random_key(random);
+    database.update([&](Transaction& update) { update.bind(index, key, ObjectId{2}); });
+  }
+}
+
+// Four other clients add keys all over the index meanwhile.
+void time_import(Lab& lab, std::size_t batch) {
+  const std::size_t count = lab.sized(1'000'000);
+  Database importer = lab.connect();
+  IndexId index{};
+  const auto import = [&] {
+    for (std::size_t done = 0; done < count; done += batch) {
+      std::vector<std::string> keys(std::min(batch, count - done));
+      std::vector<Binding<ObjectId>> bindings;
+      bindings.reserve(keys.size());
+      for (std::string& key : keys) {
+        key = random_key(lab.random());
+        bindings.push_back({key, ObjectId{1}});
+      }
+      importer.update([&](Transaction& update) { update.bind_many(index, bindings); });
+    }
+  };
+  const auto beside_others = [&] {
+    std::stop_source ended;
+    in_parallel(5, [&](std::size_t client) {
+      if (client > 0) return add_keys_until(lab.connect(), index, {client}, ended.get_token());
+      try {
+        import();
+      } catch (...) {
+        ended.request_stop();
+        throw;
+      }
+      ended.request_stop();
+    });
+    return count;
+  };
+  lab.time(fmt::format("import {} random keys, {} to a commit", count, batch), "key", beside_others,
+           [&] { index = lab.new_index(); });
+}
+
 void time_rival_inserters(Lab& lab) {
   std::vector<Database> clients;
   while (clients.size() < 16) clients.push_back(lab.connect());
@@ -91,6 +142,7 @@ void time_rival_inserters(Lab& lab) {
 void time_indexes(Lab& lab) {
   time_big_index(lab);
   time_rival_inserters(lab);
+  for (const std::size_t batch : {1000, 50'000}) time_import(lab, batch);
 }
 
 }  // namespace strake::bench
