@@ -1,3 +1,5 @@
+#include <thread>
+
 #include <gtest/gtest.h>
 
 #include "random_data.hpp"
@@ -98,6 +100,30 @@ TEST(Redo, GivesTheSameBytesInPlaceAndLeavesSharersAlone) {
     }
   }
   EXPECT_GT(in_place, 20);
+}
+
+// Only the count of owners orders the reader's loads before the writer's stores.
+TEST(Redo, ChangesAPageInPlaceOnlyOnceAnotherThreadHasLetGo) {
+  const ObjectId id = object_id(7, 1);
+  const std::string first(100, 'a');
+  for (int round = 0; round < 50; ++round) {
+    Page page = Page::build(std::array{Object{1, Kind::plain, bytes_of(first)}});
+    const std::byte* const image = page.encoded().data();
+    std::atomic<bool> has_let_go = false;
+    const std::jthread reader([&, own = page]() mutable {
+      EXPECT_EQ(text_of(own[0].bytes), first);
+      own = {};
+      has_let_go.store(true, std::memory_order_relaxed);
+    });
+    const bool waits = round % 2 == 0;
+    while (waits && !has_let_go.load(std::memory_order_relaxed)) std::this_thread::yield();
+    RedoBuilder builder;
+    builder.put(id, Kind::plain, bytes_of(std::string(100, 'b')));
+    const Redo redo = builder.finish();
+    apply_redo_to(page, {&redo.pages().front().records, 1});
+    ASSERT_EQ(text_of(page[0].bytes), std::string(100, 'b'));
+    ASSERT_TRUE(!waits || page.encoded().data() == image);
+  }
 }
 
 TEST(Page, JoinsLikeAMapAndLeavesSharersAlone) {
