@@ -114,6 +114,11 @@ class Room {
   std::size_t upkeep_ = most_upkeep_bytes;
 };
 
+bool may_look_up(PageSource& source, const Room& room, const Item& item) {
+  return !item.to_send.empty() && room.is_left_for(item) &&
+         source.kept_bytes() < PageSource::most_image_bytes && source.has_room();
+}
+
 // Says whether it could, without waiting for the disk unless it may. It passes over the pages that
 // are sure to find no room, but for a few that it has looked up ahead.
 bool find_images(PageSource& source, bool bulk, Items& items) {
@@ -126,8 +131,7 @@ bool find_images(PageSource& source, bool bulk, Items& items) {
     rest = rest.subspan(some.size());
     for (Item& item : some) {
       assess(source, bulk, item);
-      if (item.to_send.empty() || !room.is_left_for(item)) continue;
-      if (source.kept_bytes() >= PageSource::most_image_bytes || !source.has_room()) continue;
+      if (!may_look_up(source, room, item)) continue;
       item.image = source.find(item.request.page);
       if (item.image) {
         warm_objects(item);
