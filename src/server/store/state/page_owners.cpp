@@ -18,8 +18,8 @@ void PageOwners::note_extent(ExtentIndex index, const Extent& extent) {
       encoded_bytes_ += encoded_size(ExtentOwners{});
     }
     std::uint32_t& pages = slot.system.load()->pages;
-    if (extent.pages > pages) {
-      encoded_bytes_ += (extent.pages - std::exchange(pages, extent.pages)) * sizeof(Owner);
+    if (const std::uint32_t handed_out = std::min(extent.pages, extent_pages); handed_out > pages) {
+      encoded_bytes_ += (handed_out - std::exchange(pages, handed_out)) * sizeof(Owner);
     }
   }
   slot.file = static_cast<std::uint64_t>(extent.file);

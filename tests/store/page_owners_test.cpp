@@ -1,0 +1,71 @@
+#include "store/state/page_owners.hpp"
+
+#include <thread>
+
+#include <gtest/gtest.h>
+
+namespace strake::storage {
+namespace {
+
+constexpr FileId parts{2};
+constexpr PageId stub_page = 2 * extent_pages;
+constexpr Resource of_parts{Resource::Kind::file, 2};
+
+void obey(PageOwners& owners, OwnerOrder order) {
+  RedoBuilder redo;
+  add_order(redo, order);
+  owners.obey(redo.finish().pages().front());
+}
+
+std::unique_ptr<PageOwners> with_a_file() {
+  auto owners = std::make_unique<PageOwners>();
+  owners->note_extent(0, {tree_file, system_pages});
+  owners->note_extent(1, {chunk_file, extent_pages});
+  owners->note_extent(2, {parts, 1});
+  return owners;
+}
+
+TEST(OwnersOfPages, ACheckpointTakesOnlyTheExtentsThatChanged) {
+  const auto owners = with_a_file();
+  owners->note_extent(3, {chunk_file, 2});
+  obey(*owners, {300, {Owner::Kind::upload, 7}});
+  obey(*owners, {3 * extent_pages + 1, {Owner::Kind::chunk, 300}});
+  const PageOwners::Changes first = owners->changes_after(0);
+  obey(*owners, {300, {Owner::Kind::published, stub_page}});
+  obey(*owners, {3 * extent_pages + 1, {Owner::Kind::nobody, 0}});
+  const PageOwners::Changes second = owners->changes_after(first.through);
+  EXPECT_EQ(second.extents.size(), 1);
+
+  const auto restarted = with_a_file();
+  restarted->note_extent(3, {chunk_file, 2});
+  for (const ExtentOwners& saved : first.extents) restarted->restore(saved);
+  EXPECT_EQ(restarted->resource_of(3 * extent_pages + 1), (Resource{Resource::Kind::upload, 7}));
+  for (const ExtentOwners& saved : second.extents) restarted->restore(saved);
+  EXPECT_EQ(restarted->resource_of(3 * extent_pages + 1), of_parts);
+}
+
+TEST(OwnersOfPages, OtherThreadsReadThemWhileTheyGrow) {
+  constexpr ExtentIndex extents = 5000;  // More than one block of them.
+  const auto owners = with_a_file();
+  const auto follow = [&] {
+    for (ExtentIndex index = 3; index < extents; ++index) {
+      Resource found;
+      while ((found = owners->resource_of(index * extent_pages)) == Resource()) {
+        std::this_thread::yield();
+      }
+      EXPECT_EQ(found, of_parts);
+      if (index % 1000 == 0) {
+        EXPECT_GE(owners->changes_after(0).extents.size(), index - 2);
+      }
+    }
+  };
+  const std::jthread one(follow);
+  const std::jthread other(follow);
+  for (ExtentIndex index = 3; index < extents; ++index) {
+    owners->note_extent(index, {chunk_file, 1});
+    obey(*owners, {index * extent_pages, {Owner::Kind::chunk, stub_page}});
+  }
+}
+
+}  // namespace
+}  // namespace strake::storage
