@@ -165,6 +165,8 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 127 [Where the time goes](127-where-the-time-goes.md)
 - 131 [As few workers awake as the load needs](131-few-workers-awake.md)
 - 132 [GnuTLS for the server's end](132-gnutls-in-the-server.md)
+- 140 [Narrow copies](140-narrow-copies.md)
+- 141 [Cheaper notices, and what each exchange is for](141-cheaper-notices.md)
 - 150 [A call costs what it touches](150-a-call-costs-what-it-touches.md)
 - 151 [The client's CPU](151-the-clients-cpu.md)
 - 152 [Imports of random keys](152-imports.md)
