@@ -163,8 +163,10 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 125 [The tests that 0.5.0 changed, checked](125-the-changed-tests-checked.md)
 - 126 [The peak before the speed work](126-the-peak-before-the-speed-work.md)
 - 127 [Where the time goes](127-where-the-time-goes.md)
+- 130 [A reply is made once](130-a-reply-is-made-once.md)
 - 131 [As few workers awake as the load needs](131-few-workers-awake.md)
 - 132 [GnuTLS for the server's end](132-gnutls-in-the-server.md)
+- 133 [A crowd at the door, and a monitor that asks often](133-crowds-and-monitors.md)
 - 140 [Narrow copies](140-narrow-copies.md)
 - 141 [Cheaper notices, and what each exchange is for](141-cheaper-notices.md)
 - 150 [A call costs what it touches](150-a-call-costs-what-it-touches.md)
