@@ -176,6 +176,8 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 156 [Stalls stay small](156-stalls-stay-small.md)
 - 157 [A view of a revision outlasts a failover](157-a-view-outlasts-a-failover.md)
 - 158 [An etcd that never rejoins, and a lease that lapses](158-the-first-etcd.md)
+- 160 [Whose a page is](160-whose-a-page-is.md)
+- 161 [Where rights are checked](161-where-rights-are-checked.md)
 - 165 [A copy from before a restore, at a member's address](165-a-copy-from-before-a-restore.md)
 - 166 [A member with a copy of the archive](166-a-copy-of-the-archive.md)
 - 167 [Two profiles kept for judging](167-two-profiles-kept-for-judging.md)
