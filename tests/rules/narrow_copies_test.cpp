@@ -128,6 +128,14 @@ TEST_F(N18, DroppingAFileCallsBackItsNarrowCopies) {
   EXPECT_THROW(a.read(p), NotFound);
 }
 
+TEST_F(N18, ClearingAPageCallsBackObjectsThatItDoesNotName) {
+  coherence::Holder& holder = join();
+  track(holder, page, ObjectSet(7), Keep::retained);
+  RedoBuilder redo;
+  redo.clear(page);
+  EXPECT_THAT(contest(redo.finish(), 1000), testing::ElementsAre(holder.id));
+}
+
 // `a` has a narrow copy of the index's one leaf.
 class NarrowLeaf : public RaceStage {
  protected:
