@@ -7,7 +7,7 @@ using namespace strake;
 using namespace strake::c;
 
 // Its handle's state is all that it has: cancelling one closes it.
-struct strake_cancellation : Resource {
+struct strake_cancellation : strake::c::Resource {
   static constexpr c::Kind kind{"strake_cancellation", true};
 };
 
