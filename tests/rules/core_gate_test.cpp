@@ -92,6 +92,39 @@ class CrowdedGate : public testing::Test {
   std::vector<Session> crowd;
 };
 
+TEST_F(CrowdedGate, ASessionThatIsCalledBackPassesTheOthersThatOpenUpdates) {
+  const Session writer = connect();
+  const Session holder = connect();
+  service.on_message(*writer, {.request = protocol::TakePages{.count = 1}});
+  service.on_forced(store.flush().value());
+  service.respond(*writer);
+  const auto fresh = std::get<protocol::FreshPages>(replies->all.at(0));
+  service.on_message(*holder,
+                     {.renew = Time(),
+                      .disclosure = {.anchored = {1}},
+                      .request = protocol::Fetch{.key = 1, .pages = {{.page = fresh.run.first}}}});
+  ASSERT_EQ(std::get<protocol::Pages>(replies->all.at(1)).pages.at(0).standing,
+            protocol::Standing::retained);
+
+  park_a_crowd();
+  open_update(holder);
+  RedoBuilder redo;
+  redo.put(object_id(fresh.run.first, fresh.first_serial), Kind::plain, {});
+  service.on_message(
+      *writer, {.disclosure = {.begun = {{1}}}, .request = protocol::Commit{1, 1, redo.finish()}});
+  while (!service.is_ready_for(*holder)) std::ignore = service.on_timer();
+  EXPECT_GT(parked(), 50);
+}
+
+TEST_F(CrowdedGate, AnUpdateThatHasBegunPassesThoseThatOpen) {
+  const Session begun = connect();
+  open_update(begun);
+  park_a_crowd();
+  service.on_message(*begun, {.request = protocol::Fetch{7}});
+  while (!service.is_ready_for(*begun)) std::ignore = service.on_timer();
+  EXPECT_GT(parked(), 50);
+}
+
 TEST_F(CrowdedGate, WhatAVisitorLeavesIsRunByThreadsThatPassWithNoTimer) {
   const Session passer = connect();
   park_a_crowd();
