@@ -255,18 +255,35 @@ TEST_F(ExpectedReads, DelayAWriterBrieflyAndCostTheirUpdateNothing) {
   EXPECT_EQ(counter("overrulings"), 0U);
 }
 
-TEST_F(ExpectedReads, N17KeepTheirLocksOnceFetched) {
+using N17 = ExpectedReads;
+
+TEST_F(N17, ExpectedReadsKeepTheirLocksOnceFetched) {
   begin();
   raw.ask(fetch_of(p));
   EXPECT_FALSE(b.start_write(p, "1").done_within(settings.first_patience / 2));
 }
 
-TEST_F(ExpectedReads, N17KeepTheirLocksIfTheFirstFetchNamesThem) {
+TEST_F(N17, ExpectedReadsKeepTheirLocksIfTheFirstFetchNamesThem) {
   raw.ask(fetch_of(p), {.begun = {{.key = 1, .round_trip = {}, .expected = just(p)}}});
   EXPECT_FALSE(b.start_write(p, "1").done_within(settings.first_patience / 2));
 }
 
-TEST_F(ExpectedReads, N17KeepTheirLocksOnceDisclosed) {
+TEST_F(N17, ExpectedReadsKeepTheirLocksOnceFetchedAfterAWait) {
+  begin();
+  stall_disk();
+  auto write = c.start_write(r, "1");
+  protocol::Fetch fetch = fetch_of(r);
+  fetch.pages.push_back(fetch_of(p).pages.front());
+  fetch.pages.back().objects.add(serial_of(p2));
+  raw.send(fetch);
+  pass(moment);
+  ASSERT_EQ(status().at("lock_waits").size(), 1U);
+  resume_disk();
+  write.get();
+  EXPECT_FALSE(b.start_write(p, "1").done_within(settings.first_patience / 2));
+}
+
+TEST_F(N17, ExpectedReadsKeepTheirLocksOnceDisclosed) {
   begin();
   raw.ask(protocol::Ping{}, {.progress = {{.key = 1, .read = just(p)}}});
   EXPECT_FALSE(b.start_write(p, "1").done_within(settings.first_patience / 2));
