@@ -63,7 +63,7 @@ bool Trades::trade(Transaction& transaction, const protocol::Trade& trade, Time 
       static_cast<Transaction*>(writer)->certification.parts_searched = 0;
     }
   }
-  transactions_.recount(transaction);
+  Transactions::recount(transaction);
   return true;
 }
 

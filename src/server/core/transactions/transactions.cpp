@@ -414,7 +414,7 @@ void Transactions::on_timer(Time now) {
   for (std::unique_ptr<Transaction>& transaction : ended_) {
     if (clear_away(*transaction)) spent_.push_back(std::move(transaction));
   }
-  ended_.erase(std::remove(ended_.begin(), ended_.end(), nullptr), ended_.end());
+  ended_.erase(std::ranges::remove_if(ended_, std::logical_not()).begin(), ended_.end());
   for (std::size_t i = 0; i < settings_.starts_per_turn; ++i) {
     if (const Transaction* next = admission_.start.take_next(now)) wake(next->id());
   }

@@ -71,7 +71,7 @@ class Transactions {
   [[nodiscard]] bool restart_step(Transaction& holder, std::optional<ObjectId> held, unsigned most,
                                   Time now);
   // Brings its session's totals up to date.
-  void recount(Transaction& transaction);
+  static void recount(Transaction& transaction);
   [[nodiscard]] Duration round_trip_allowance(const Transaction& transaction) const;
 
   // These two are in transactions_expected.cpp. Call the first before adding any step.

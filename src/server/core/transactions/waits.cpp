@@ -55,7 +55,7 @@ void Waits::end_wait_within(Transaction& holder, Transaction& waiter, ObjectId o
   // A turn's write lock was only a guess. If it does write, its commit asks for that again.
   if (std::ranges::count(holder.contested, object) > 0 &&
       locks_.demote(holder, page_of(object), ObjectSet(serial_of(object)))) {
-    transactions_.recount(holder);
+    Transactions::recount(holder);
     return transactions_.wake(waiter.id());
   }
   if (holder.reserved) {  // Its next run will lock only what it uses.
@@ -76,7 +76,7 @@ Time Waits::outwait_rerun(Transaction& holder, Time since, Granule queue, Time n
   const Time spent = patience_spent(holder, since) + transactions_.round_trip_allowance(holder);
   if (now < spent) return spent;
   locks_.revoke(holder, queue);
-  transactions_.recount(holder);
+  Transactions::recount(holder);
   return now;
 }
 
