@@ -7,7 +7,7 @@
 **Decision.** The redo is found once, when the notice is posted, and each mailbox keeps its address in two more words. A message borrows those bytes under the store's guard, if their commit is not yet folded.
 An idle client therefore pins nothing. The other option was a ring of recent commits for the notices' own use, which would have kept all redo twice.
 
-A large group's notices are posted by the store's helpers, a set of extents each. We had planned to sort each mailbox by commit. That proved needless: a state becomes visible only when all of its notices are posted,
+We also had helper threads post a large group's notices, a set of extents each. At full size the helpers did not pay: the log's threads went from 0.85 to 0.82 of a CPU, and the helpers took 0.43. We had planned to sort each mailbox by commit. That proved needless: a state becomes visible only when all of its notices are posted,
 and a client needs their order only within a page.
 
 A set of up to four ranges is now 40 plain bytes, where it was a `small_vector` that pointed into itself. **None of these three was timed by itself.** The lookup that went is the 10 µs above.
@@ -35,7 +35,8 @@ Counted in the client, for each transaction, before narrow copies. Single runs a
 
 ## Written, but not landed
 
-The patch [141-not-landed.patch](141-not-landed.patch) has four changes. Their gains are estimates from the counts and profiles.
+The patch [141-not-landed.patch](141-not-landed.patch) has four changes. Its third change fails one test of the cache's policy. With all four, one run of `tangle` named 1.5 pages only to confirm them where it had named 10, and had 25 notices
+for 31, 9.8 KB for 10.5 and 1.19 messages for 1.22. The rest are estimates.
 
 | Change | Expected |
 |---|---|

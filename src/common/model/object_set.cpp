@@ -43,8 +43,8 @@ bool ObjectSet::contains(const ObjectSet& other) const {
 }
 
 std::optional<Serial> ObjectSet::overlap(const ObjectSet& other) const {
-  auto mine = ranges_.begin();
-  auto theirs = other.ranges_.begin();
+  const Range* mine = ranges_.begin();
+  const Range* theirs = other.ranges_.begin();
   while (mine != ranges_.end() && theirs != other.ranges_.end()) {
     if (mine->last < theirs->first) {
       mine = std::ranges::lower_bound(mine + 1, ranges_.end(), theirs->first, {}, &Range::last);
@@ -60,11 +60,11 @@ std::optional<Serial> ObjectSet::overlap(const ObjectSet& other) const {
 
 ObjectSet ObjectSet::without(const ObjectSet& other) const {
   ObjectSet rest;
-  auto cut = other.ranges_.begin();
+  const Range* cut = other.ranges_.begin();
   for (const auto [first, last] : ranges_) {
     while (cut != other.ranges_.end() && cut->last < first) ++cut;
     std::uint64_t from = first;
-    for (auto next = cut; next != other.ranges_.end() && next->first <= last; ++next) {
+    for (const Range* next = cut; next != other.ranges_.end() && next->first <= last; ++next) {
       if (next->first > from) rest.ranges_.push_back({static_cast<Serial>(from), next->first - 1});
       from = std::uint64_t{next->last} + 1;
     }

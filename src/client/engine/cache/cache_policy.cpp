@@ -406,6 +406,11 @@ void CachePolicy::add_requests(protocol::Fetch& fetch, Time now) {
     if (copy->usage.to_narrow) continue;
     requests.push_back({to_retain_.back(), {}, true, ask_to_retain(copy->usage, now)});
   }
+  add_confirmations(fetch, now);
+}
+
+void CachePolicy::add_confirmations(protocol::Fetch& fetch, Time now) {
+  std::vector<protocol::PageRequest>& requests = fetch.upkeep;
   while (requests.size() < limits::upkeep_per_fetch) {
     const auto page = cache_.take_unconfirmed();
     if (!page) break;

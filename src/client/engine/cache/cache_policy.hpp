@@ -67,6 +67,7 @@ class CachePolicy {
                                            Time now) const;
   // Says whether the copy is to be narrowed, so that the notice says nothing more about it.
   bool note_strays(const protocol::Change& change, Copy& copy, Time now);
+  void add_confirmations(protocol::Fetch& fetch, Time now);
   void plan_to_narrow(PageId page, Usage& usage, Time now);
   void plan_to_narrow_around(PageId page, Time now);
   [[nodiscard]] bool takes_in(const protocol::PageRequest& request, Copy& copy, Time now);

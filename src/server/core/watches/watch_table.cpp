@@ -40,7 +40,8 @@ std::size_t weight_of(const protocol::TakeWatch& request) {
 // Calls `each(first, count)` for each run of serials that is in both.
 template <class Each>
 void intersect(const ObjectSet& set, ObjectSet::Range range, Each each) {
-  auto run = std::ranges::lower_bound(set.ranges(), range.first, {}, &ObjectSet::Range::last);
+  const auto* run =
+      std::ranges::lower_bound(set.ranges(), range.first, {}, &ObjectSet::Range::last);
   for (; run != set.ranges().end() && run->first <= range.last; ++run) {
     const Serial first = std::max(run->first, range.first);
     each(first, std::min(run->last, range.last) - first + 1);
