@@ -169,6 +169,9 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 133 [A crowd at the door, and a monitor that asks often](133-crowds-and-monitors.md)
 - 140 [Narrow copies](140-narrow-copies.md)
 - 141 [Cheaper notices, and what each exchange is for](141-cheaper-notices.md)
+- 145 [A cheaper core](145-a-cheaper-core.md)
+- 146 [Which mechanisms against contention pay](146-which-mechanisms-pay.md)
+- 147 [One admission control](147-one-admission-control.md)
 - 150 [A call costs what it touches](150-a-call-costs-what-it-touches.md)
 - 151 [The client's CPU](151-the-clients-cpu.md)
 - 152 [Imports of random keys](152-imports.md)
