@@ -163,6 +163,7 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 125 [The tests that 0.5.0 changed, checked](125-the-changed-tests-checked.md)
 - 126 [The peak before the speed work](126-the-peak-before-the-speed-work.md)
 - 127 [Where the time goes](127-where-the-time-goes.md)
+- 128 [The optimised build](128-the-optimised-build.md)
 - 130 [A reply is made once](130-a-reply-is-made-once.md)
 - 131 [As few workers awake as the load needs](131-few-workers-awake.md)
 - 132 [GnuTLS for the server's end](132-gnutls-in-the-server.md)

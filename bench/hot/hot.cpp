@@ -78,7 +78,7 @@ constexpr Duration last_start = 200ms;
 enum Crowd : std::uint8_t { near, far, viewer, others };
 constexpr std::array group_names{"near", "far", "viewer", "others"};
 
-struct Waits {
+struct GroupWaits {
   Histogram histogram;        // Of all that were due while measuring.
   Counter failed;             // Of those, with the ones that never began.
   Counter done, runs, rerun;  // Finished while measuring, whenever due.
@@ -200,7 +200,7 @@ class HotRun {
   // No attempts is a failure.
   void record(Crowd group, Clock::time_point due, std::uint32_t attempts) {
     const auto now = Clock::now();
-    Waits& waits = waits_[group];
+    GroupWaits& waits = waits_[group];
     if (attempts > 0 && now >= start_ && now < end_) {
       waits.done.add();
       waits.runs.add(attempts);
@@ -213,7 +213,7 @@ class HotRun {
     if (group == near) near_seconds_[(due - start_) / 1s].record(wait);
   }
 
-  [[nodiscard]] Json summary(const Waits& waits) const {
+  [[nodiscard]] Json summary(const GroupWaits& waits) const {
     const Json counts = waits.histogram.counts();
     const auto done = static_cast<double>(waits.done.get());
     return {{"offered_per_s", static_cast<double>(total(counts)) / options_.seconds},
@@ -236,7 +236,7 @@ class HotRun {
   std::size_t ancestors_ = 0;
   std::vector<std::size_t> homes_;  // By client.
   Clock::time_point origin_, start_, end_;
-  std::array<Waits, group_names.size()> waits_;
+  std::array<GroupWaits, group_names.size()> waits_;
   std::vector<Histogram> near_seconds_;  // By when they were due.
 };
 
