@@ -41,6 +41,14 @@ So it saves 3 to 6% of the server's CPU, and up to 10% with a longer line. **It 
 
 **A wrong guess.** I expected 15% or more. Four cores at these loads have one or two workers busy, so there was less to consolidate than on eight, and most of a wake-up's cost over loopback is the server's waking of the client, which no roster changes.
 
+## In overload
+
+The workers now count as crowded when all are awake and four requests wait for each. Before, each judged by its own `epoll`.
+`keys` with a tenth of its views at 1.2 of peak, on 4 cores with 10 million objects in 4 GiB, was run once on the builds before and after this change.
+It did 101% of its work at 410 µs before, and 93% at 474 after, while the host withheld 0.9 CPUs. **So a cost in overload is not ruled out.**
+
+The first build with live pages as well did 34% with the old gathering, and 44% and 72% with [the new](130-a-reply-is-made-once.md). In the worst of those, 16% of the samples built whole images for readers and 19% read the disk.
+
 ## Not built
 
 A worker on the log's CPU gave the ideal server 16% in saturation. That CPU now also indexes, and a worker that is preempted there while it holds the core would delay every commit. It needs eight cores to measure, and was not tried.
