@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include "store/disk/posix_disk.hpp"
-#include "store/helpers.hpp"
 #include "store/page_reader.hpp"
 
 namespace strake::test {
@@ -139,12 +138,8 @@ TEST_F(StoreOnDisk, BorrowedPagesStayRightWhileTheyAreChangedFoldedAndEvicted) {
     check_state(turn % 2 == 0 ? state : store.newest(), turn * 7 % some_pages);
     return false;
   };
-  const auto help = [&] {
-    store.helpers().help();
-    return true;
-  };
   const std::array threads{until_done([&] { return store.flush().has_value(); }),
-                           until_done(help),
+
                            until_done(maintain),
                            until_done(maintain),
                            until_done(read),
@@ -166,28 +161,6 @@ TEST_F(StoreOnDisk, BorrowedPagesStayRightWhileTheyAreChangedFoldedAndEvicted) {
     while (store.admit({&redo, 1}) != Admission::granted) std::this_thread::yield();
     store.append_commit({1, 1, 1, commit}, commit, redo);
   }
-}
-
-TEST(Helpers, ACallerWaitsForTheSliceThatAHelperHasBegunAndGetsItsFailure) {
-  Helpers helpers(/*changes_per_slice=*/1);
-  std::jthread helper;
-  helpers.enlist({[&] { helper = std::jthread([&] { helpers.help(); }); }});
-  const auto caller = std::this_thread::get_id();
-  std::atomic<bool> helping = false;
-  std::atomic<int> others_done = 0;
-  std::array<int, 8> visits{};  // For each extent.
-  const auto job = [&](Helpers::Slice slice) {
-    const bool is_helper = std::this_thread::get_id() != caller;
-    if (is_helper) helping = true;
-    while (is_helper ? others_done < 3 : !helping) std::this_thread::yield();
-    for (PageId extent = 0; extent < visits.size(); ++extent) {
-      if (slice.has(extent * extent_pages + 7)) ++visits[extent];
-    }
-    if (is_helper) throw DiskError("in a helper");
-    ++others_done;
-  };
-  EXPECT_THAT([&] { helpers.run(100, job); }, ThrowsMessage<DiskError>(HasSubstr("in a helper")));
-  EXPECT_THAT(visits, testing::Each(1));
 }
 
 TEST_F(StoreOnDisk, SecondServerIsTurnedAway) {

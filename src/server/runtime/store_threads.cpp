@@ -4,13 +4,11 @@
 
 #include "base/priority.hpp"
 #include "net/threads.hpp"
-#include "store/helpers.hpp"
 
 namespace strake::server {
 namespace {
 
 constexpr int log_movers = 2;
-constexpr std::size_t cpus_per_helper = 3;
 // Each waits for the disk about half of the time, and a checkpoint or a prune keeps one for long.
 constexpr int maintainers = 4;
 // Twice as many as the store lets one commit keep.
@@ -28,19 +26,12 @@ StoreThreads::StoreThreads(Store& store, std::function<void(Forced)> publish,
       health_(std::move(health)),
       anchor_(anchor),
       alarm_(alarm) {
-  const auto start = [&](const char* name, auto job) {
+  const auto start = [&](const char* name, void (StoreThreads::*job)()) {
     alarm_.guard([&] {
       threads_.push_back(
-          net::start_thread(name, [this, job] { alarm_.guard([&] { std::invoke(job, this); }); }));
+          net::start_thread(name, [this, job] { alarm_.guard([&] { (this->*job)(); }); }));
     });
   };
-  help_wanted_.resize(std::min(net::cpu_share() / cpus_per_helper, Helpers::most_slices - 1));
-  std::vector<std::function<void()>> wakers;
-  for (Signal& wanted : help_wanted_) {
-    wakers.emplace_back([&wanted] { wanted.raise(); });
-    start("strake-help", [&wanted](StoreThreads* self) { self->help(wanted); });
-  }
-  store_.helpers().enlist(std::move(wakers));
   log_threads_ = log_movers;
   start("strake-log", &StoreThreads::move_log_on_own_cpu);
   start("strake-index", &StoreThreads::move_log);
@@ -62,9 +53,7 @@ void StoreThreads::report_to(std::shared_ptr<ServerHealth> health) {
 void StoreThreads::stop() {
   stopping_ = true;
   step_wanted_.close();
-  for (Signal& wanted : help_wanted_) wanted.close();
   threads_.clear();
-  store_.helpers().enlist({});
 }
 
 // It wakes several times in each force, and must not queue for a CPU (journal/39). On the same CPU,
@@ -83,11 +72,6 @@ void StoreThreads::move_log() {
     anchor_.on_progress();
   }
   if (--log_threads_ == 0 && !alarm_.sounded()) driver_.finish();
-}
-
-void StoreThreads::help(Signal& wanted) {
-  set_priority(Priority::urgent);  // Commits wait for a slice that it has begun.
-  while (wanted.wait()) store_.helpers().help();
 }
 
 void StoreThreads::make_room() {

@@ -1,6 +1,5 @@
 #pragma once
 #include <atomic>
-#include <deque>
 #include <thread>
 #include <vector>
 
@@ -13,8 +12,8 @@
 
 namespace strake::server {
 
-// The threads that the store lacks: two force, mark and index the log, some help with large groups,
-// some clean and checkpoint, and others read the pages that commits wait for.
+// The threads that the store lacks: two force, mark and index the log, some clean and checkpoint,
+// and others read the pages that commits wait for.
 class StoreThreads final : private LogDriver::Host {
  public:
   StoreThreads(Store& store, std::function<void(Forced)> publish,
@@ -40,7 +39,6 @@ class StoreThreads final : private LogDriver::Host {
 
   void move_log_on_own_cpu();
   void move_log();
-  void help(Signal& wanted);
   void make_room();
   void maintain();
   void read_for_commits();
@@ -53,7 +51,6 @@ class StoreThreads final : private LogDriver::Host {
   AnchorKeeper& anchor_;
   Alarm& alarm_;
   Signal step_wanted_;
-  std::deque<Signal> help_wanted_;  // One for each helper.
   std::atomic<int> log_threads_ = 0;
   LogDriver driver_{store_, *this};
   Mutex resting_;  // Idle readers take turns to look for work.

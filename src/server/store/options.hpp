@@ -53,8 +53,6 @@ struct StoreOptions {
   std::chrono::nanoseconds rest_between_drafts = std::chrono::milliseconds(20);
   // The most for one write of the log, unless a single record is larger.
   std::uint64_t group_bytes = 4 << 20;
-  // See Helpers.
-  std::size_t changes_per_slice = 96;
   // One write of the cleaner to a slow disk. Otherwise it writes less, which stays in the
   // processor's cache and does not hold up the log.
   std::uint64_t batch_bytes = 2 << 20;
@@ -88,7 +86,6 @@ struct StoreOptions {
             .extents_per_draft = 1,
             .rest_between_drafts = {},
             .group_bytes = 16 << 10,
-            .changes_per_slice = 2,
             .batch_bytes = 16 << 10,
             .quiet_steps = 10,
             .steps_per_giving_back = 1,

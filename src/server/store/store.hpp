@@ -24,7 +24,6 @@
 namespace strake {
 
 class Handover;
-class Helpers;
 
 class Disk;
 class Replica;
@@ -258,8 +257,6 @@ class Store {
   void note_disk(DiskState state);
   // Between whoever appends and whoever forces.
   [[nodiscard]] Handover& handover();
-  // They share the indexing of a large group, and its owner's work on it afterwards.
-  [[nodiscard]] Helpers& helpers();
 
   // The last commit in `state` that changed the page, or zero. Never waits for the disk.
   // If `state` has expired and the version is gone, it is later than any commit.

@@ -90,8 +90,6 @@ void Store::cap_log() {
 
 const LogPipeline& Store::pipeline() const { return *state_->pipeline; }
 
-Helpers& Store::helpers() { return state_->contents.helpers; }
-
 Handover& Store::handover() { return state_->handover; }
 
 LogTail& Store::tail() { return state_->tail; }

@@ -2,7 +2,6 @@
 #include <deque>
 
 #include "core/commit/hot_pages.hpp"
-#include "store/helpers.hpp"
 
 namespace strake::core {
 
@@ -10,14 +9,14 @@ namespace strake::core {
 // is done outside the core. Thread-safe.
 class Notifier {
  public:
-  // Later commits wait for it. So after `most_notices` for one commit and thread, it tells the
+  // Later commits wait for it. So after `most_notices` for one commit, it tells the
   // remaining holders only which runs of pages have changed.
-  Notifier(coherence::CopyTable& copies, Helpers& helpers, std::size_t most_notices)
-      : copies_(copies), helpers_(helpers), most_notices_(most_notices) {}
+  Notifier(coherence::CopyTable& copies, std::size_t most_notices)
+      : copies_(copies), most_notices_(most_notices) {}
 
   // Before the commit enters the log. Its redo must last until it has been posted.
   void expect(CommitNumber commit, SessionId writer, std::span<const Redo> parts);
-  // From one thread at a time. It shares a large group with the helpers.
+  // From one thread at a time.
   void post_through(CommitNumber durable, Time now);
 
   [[nodiscard]] std::vector<HotPages::Page> hottest(std::size_t count, Time now) const;
@@ -30,10 +29,9 @@ class Notifier {
   };
 
   [[nodiscard]] SmallVector<Expected, 16> take_through(CommitNumber durable);
-  void post(const Expected& expected, Helpers::Slice slice, Time now);
+  void post(const Expected& expected, Time now);
 
   coherence::CopyTable& copies_;
-  Helpers& helpers_;
   const std::size_t most_notices_;
   alignas(64) Latch expected_latch_;
   std::deque<Expected> expected_ STRAKE_GUARDED_BY(expected_latch_);

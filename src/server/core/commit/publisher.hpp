@@ -12,7 +12,7 @@ class Publisher {
   Publisher(const Settings& settings, Store& store, coherence::VisibleState& visible,
             coherence::CopyTable& copies, WatchTable& watches, Occupancy& occupancy)
       : visible_(visible),
-        notifier_(copies, store.helpers(), settings.steps_per_turn),
+        notifier_(copies, settings.steps_per_turn),
         watches_(watches),
         occupancy_(occupancy),
         history_signer_(settings, store) {

@@ -24,7 +24,6 @@ Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
       ledger(disk, root.identity.salt),
       backlog(root.replay, reclaimer),
       page_limit(index, builder, options.importing),
-      helpers(options.changes_per_slice),
       small_commit_bytes_(
           std::min<std::uint64_t>(limits::small_commit, options.memory_bytes / 128)),
       last_commit_(root.replay.commit) {}

@@ -49,7 +49,6 @@ class Contents {
   Ledger ledger;
   Backlog backlog;
   PageLimit page_limit;
-  Helpers helpers;
   // The leading parts of small commits, from when they are admitted until they join the backlog.
   std::atomic<std::uint64_t> small_leading_bytes = 0;
   // The most that commits add to the pages, for just as long.
@@ -64,7 +63,7 @@ class Contents {
 
   const std::uint64_t small_commit_bytes_;
   Reassembler reassembler_;
-  Indexer indexer_{index, builder, page_limit, helpers};
+  Indexer indexer_{index, builder, page_limit};
   CommitNumber last_commit_;
   std::atomic<std::uint64_t> unfinished_bytes_ = 0;
   mutable Mutex mutex_;

@@ -17,7 +17,7 @@ std::size_t offset_in(const Reassembled::Part& part, const PageRedo& redo) {
 void Indexer::add(const Reassembled::Part& part, CommitNumber commit, Backlog::Entry& entry) {
   warm_all(part.redo.pages());
   for (const PageRedo& redo : part.redo.pages()) {
-    pending_.push_back({redo.page, static_cast<std::uint32_t>(parts_.size()), commit, &redo});
+    pending_.push_back({parts_.size(), commit, &redo});
     entry.changes.push_back({redo.page, commit});
     entry.growth += redo.growth;
   }
@@ -25,47 +25,38 @@ void Indexer::add(const Reassembled::Part& part, CommitNumber commit, Backlog::E
 }
 
 void Indexer::flush(Backlog::Entry& entry, bool serving, bool admitted) {
-  std::atomic<std::uint64_t> left_behind = 0;
-  helpers_.run(pending_.size(), [&](Helpers::Slice slice) {
-    SmallVector<const Pending*, PageIndex::warmed_together> some;
-    const auto index_some = [&] {
-      left_behind += index({some.data(), some.size()}, serving, admitted);
-      some.clear();
-    };
-    for (const Pending& change : pending_) {
-      if (slice.has(change.page)) some.push_back(&change);
-      if (some.size() == PageIndex::warmed_together) index_some();
-    }
-    index_some();
-  });
-  entry.left_behind += left_behind;
+  for (std::span<const Pending> rest = pending_; !rest.empty();) {
+    const auto some = rest.first(std::min(rest.size(), PageIndex::warmed_together));
+    entry.left_behind += index(some, serving, admitted);
+    rest = rest.subspan(some.size());
+  }
   parts_.clear();
   pending_.clear();
   if (pending_.capacity() > most_pending_kept) pending_.shrink_to_fit();
 }
 
-std::uint64_t Indexer::index(std::span<const Pending* const> changes, bool serving, bool admitted) {
+std::uint64_t Indexer::index(std::span<const Pending> changes, bool serving, bool admitted) {
   SmallVector<const PageRedo*, PageIndex::warmed_together> redos;
-  for (const Pending* change : changes) {
-    const Reassembled::Part& part = parts_[change->part];
-    const PageRedo& redo = *change->redo;
+  for (const Pending& change : changes) {
+    const Reassembled::Part& part = parts_[change.part];
+    const PageRedo& redo = *change.redo;
     const auto [first, last] = redo.objects.ranges().front();
     const bool one_record = first == last && redo.objects.ranges().size() == 1;
     warm(part.logged.bytes().subspan(offset_in(part, redo), redo.records.size()),
          one_record ? RedoRecord::header_size : most_redo_warmed);
-    redos.push_back(change->redo);
+    redos.push_back(change.redo);
   }
   index_.warm_for_append({redos.data(), redos.size()});
 
   std::uint64_t left_behind = 0;
-  for (const Pending* change : changes) {
-    const Reassembled::Part& part = parts_[change->part];
-    const PageRedo& redo = *change->redo;
+  for (const Pending& change : changes) {
+    const Reassembled::Part& part = parts_[change.part];
+    const PageRedo& redo = *change.redo;
     const std::size_t offset = offset_in(part, redo);
     const auto size = static_cast<std::uint32_t>(redo.records.size());
     left_behind += index_.left_by_change(redo.page);
     Change logged{part.logged.part(offset, size), {part.address + offset, size}};
-    if (index_.append(redo.page, change->commit, std::move(logged), redo.growth) && serving) {
+    if (index_.append(redo.page, change.commit, std::move(logged), redo.growth) && serving) {
       builder_.refresh(redo.page);
     }
     if (serving && admitted) page_limit_.indexed(redo);

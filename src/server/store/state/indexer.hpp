@@ -1,5 +1,4 @@
 #pragma once
-#include "store/helpers.hpp"
 #include "store/log/reassembler.hpp"
 #include "store/pages/page_limit.hpp"
 #include "store/state/backlog.hpp"
@@ -7,11 +6,11 @@
 namespace strake::storage {
 
 // Enters a group's redo into the page index. It gathers the changes of all the group's commits
-// first, so that their memory misses overlap and helpers can share them. For one thread at a time.
+// first, so that their memory misses overlap. For one thread at a time.
 class Indexer {
  public:
-  Indexer(PageIndex& index, PageBuilder& builder, PageLimit& page_limit, Helpers& helpers)
-      : index_(index), builder_(builder), page_limit_(page_limit), helpers_(helpers) {}
+  Indexer(PageIndex& index, PageBuilder& builder, PageLimit& page_limit)
+      : index_(index), builder_(builder), page_limit_(page_limit) {}
 
   // In the order of commits. The changes are listed in `entry` at once, and indexed by flush().
   void add(const Reassembled::Part& part, CommitNumber commit, Backlog::Entry& entry);
@@ -20,20 +19,17 @@ class Indexer {
 
  private:
   struct Pending {
-    PageId page;
-    std::uint32_t part;
+    std::size_t part;
     CommitNumber commit;
     const PageRedo* redo;
   };
 
   // Returns what the changes leave behind for revisions.
-  [[nodiscard]] std::uint64_t index(std::span<const Pending* const> changes, bool serving,
-                                    bool admitted);
+  [[nodiscard]] std::uint64_t index(std::span<const Pending> changes, bool serving, bool admitted);
 
   PageIndex& index_;
   PageBuilder& builder_;
   PageLimit& page_limit_;
-  Helpers& helpers_;
   std::vector<Reassembled::Part> parts_;
   std::vector<Pending> pending_;
 };
