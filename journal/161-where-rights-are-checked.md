@@ -22,7 +22,7 @@ the same round trips as anyone. My first version then reran an add to a large ob
 
 ## What it costs
 
-The yardstick ran at a quarter of full size and 0.18 of the peak, once with an administrator and once with a limited account that had `write` on each of the 259 files and on every index.
+The yardstick ran at a quarter of full size and 0.18 of the peak, once with an administrator and once with a limited account that had `write` on each of its 260 or so files and on every index.
 The machine was busy, and whole runs differ by more than the effect. So these are the checks' shares of the server's busy samples in a profile of 4 s, with what they call.
 A check that the compiler inlined into `PageSource` is not counted.
 
@@ -30,7 +30,10 @@ A check that the compiler inlined into `PageSource` is not counted.
 |---|---|---|---|---|
 | yard | Administrator | 0.41 | 1.82 | 0.06%, which is the rule for chunks |
 | yard | Limited, two runs | 0.41 | 1.82 | 0.3 to 0.4% |
+| keys | Administrator | 1.42 | 13.4 | 0.01% |
 | keys | Limited | 1.40 | 13.3 | At most 1% |
+| spatial | Administrator | 1.40 | 13.8 | 0.04% |
+| spatial | Limited | 1.40 | 13.8 | At most 0.5% |
 
 A message takes its `Rights` with no latch in the core, and with one short latch for a fetch. Each page then costs two loads and one hash lookup. I had planned to remember the last
 resource, and it was not needed. Each new page of a tree or chunk costs every account 20 bytes of redo, and its commit one more page to lock. That was not timed.

@@ -60,7 +60,7 @@ TEST_F(ForgedReads, PagesThatAreOnlyOnTheDisk) {
 
 TEST_F(ForgedReads, ReferencesGuessesAndChunks) {
   sub.update([&](Transaction& tx) {
-    tx.write(deck.parts[0], std::as_bytes(std::span(&secret.parts[0], 1)));
+    tx.write(deck.parts[0], std::as_bytes(std::span(secret.parts).first(1)));
   });
   std::ignore = read(admin, secret.parts[0]);
   expect_only_engineers_learn({.follow_bytes = plenty, .pages = {naming(deck.parts[0])}});
