@@ -185,3 +185,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 165 [A copy from before a restore, at a member's address](165-a-copy-from-before-a-restore.md)
 - 166 [A member with a copy of the archive](166-a-copy-of-the-archive.md)
 - 167 [Two profiles kept for judging](167-two-profiles-kept-for-judging.md)
+- 168 [The faster server under faults](168-the-faster-server-under-faults.md)
