@@ -79,3 +79,16 @@ One run, on a machine that was busy with builds. It is no test of T31.
 
 With no fault, no standby was dropped and the archive never fell behind. Of the primary's samples, the member's thread had 16%, the log's threads 16% and the archive's 10%.
 The first is mostly TLS and system calls for the standbys, and a seventh of the last is the check that its files are still in place.
+
+At full size, on a quiet machine of 32 cores (ef059e16, one run, with 30 s for each profile):
+
+| | Result |
+|---|---|
+| `yard` | Carried: edit p50 4.7 ms and p99 14.2, view p99 1.9, no drops. The primary used 4.0 cores and a standby 1.1 |
+| `spatial` | Missed: edit p50 10.5 ms and p99 772. The primary used 5.9 cores |
+| Two switchovers | Gaps of 84 and 79 ms. Waits were normal after 2.5 s |
+| A frozen standby | A gap of 271 ms |
+| Ten kills of the primary | Gaps of 972 to 995 ms. Waits were normal after 9.4 and 5.6 s the first two times, and after 2.3 to 3.6 s from then on |
+
+No edit failed, and no answer was wrong. So T19's gaps hold, but its 5 s was missed twice, and T31 does not hold. Neither miss was traced. The first two
+successors had never led, so cold caches are a guess. `yard`'s p50 is over twice a single server's, which is the next thing to look into.

@@ -382,12 +382,14 @@ std::vector<cluster::Address> standbys_in(const std::vector<server::Overview>& o
 }
 
 // A primary's lease lapses whenever its last standby stalls, which is no reason to move it.
-std::vector<server::Overview> census_with_lease(const Contact& contact) {
+std::vector<server::Overview> census_with_lease(const Contact& contact, const cluster::Name& self) {
   for (const Time deadline = LeaseClock::now() + time_to_take_over;;
        std::this_thread::sleep_for(50ms)) {
     std::vector<server::Overview> overviews = contact.census();
-    const cluster::Status& status = overviews.front().status;
-    if (status.role != cluster::Role::primary || serving_primary(status)) return overviews;
+    // Without its lease it need not come first.
+    const auto own = std::ranges::find(overviews, self, &server::Overview::name);
+    const bool leads = own != overviews.end() && own->status.role == cluster::Role::primary;
+    if (!leads || serving_primary(overviews.front().status)) return overviews;
     if (LeaseClock::now() > deadline) {
       throw Unavailable("neither standby follows it; see `strake cluster status`");
     }
@@ -397,7 +399,7 @@ std::vector<server::Overview> census_with_lease(const Contact& contact) {
 // Gives a census in which `self` serves from this folder, and a standby follows it.
 std::vector<server::Overview> require_dissolvable(const Contact& contact, const Folder& database,
                                                   const cluster::Address& self) {
-  std::vector<server::Overview> overviews = census_with_lease(contact);
+  std::vector<server::Overview> overviews = census_with_lease(contact, self.name);
   const cluster::Status& status = overviews.front().status;
   if (overviews.front().name != self.name || serving_primary(status) != self) {
     throw Misuse(fmt::format("{0} does not serve; first run `strake cluster switchover --to {0}`",

@@ -280,6 +280,11 @@ TEST_F(F18, SoIsOneThatAnswersReadsAndTakesNoWrites) {
 
 class Doubts : public Foundings {
  protected:
+  // So that nobody has time to fold the last commit into its pages.
+  void stop_all_at_once() {
+    for (Node& node : members()) node.crash(Crash::power_loss);
+    stop_all();
+  }
   // Zeroes its log from that address on.
   void lose_end(Node& node, std::uint64_t address) {
     const std::uint64_t size = cluster.options.store.segment_bytes;
@@ -344,7 +349,7 @@ TEST_F(Doubts, WithTwoInSyncALostEndIsNoticed) {
   Actor& writer = client();
   const std::uint64_t address = log_of(b).forced.address;
   writer.write({p}, "1");
-  stop_all();
+  stop_all_at_once();
   lose_end(b, address);
   b.start();
   c.start();
@@ -356,7 +361,7 @@ TEST_F(Doubts, WithThreeInSyncTheOthersMakeUpForALostEnd) {
   Actor& writer = client();
   const std::uint64_t address = log_of(c).forced.address;
   writer.write({p}, "1");
-  stop_all();
+  stop_all_at_once();
   lose_end(c, address);
   expect_recovery();
   EXPECT_EQ(truth(p), "1");

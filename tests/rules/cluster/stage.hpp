@@ -79,7 +79,6 @@ class ClusterStage : public testing::Test {
     return notes(node, "taking a copy") - (&node == &a ? 0 : 1);
   }
   void stop_all() {
-    for (Node& node : members()) node.crash(Crash::power_loss);  // All in the same instant.
     for (Node& node : members()) node.stop(Crash::power_loss);
   }
   static void restart(Node& node);
