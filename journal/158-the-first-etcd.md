@@ -19,5 +19,5 @@ Once it has counted a joiner, that joiner may be in sync, and the case still nee
 `set_aside_pages.while_that_standby_is_paused` failed 2 of 21 runs ([entry 125](125-the-changed-tests-checked.md)), when `dissolve` said that the primary did not serve.
 With one standby paused, a stall of the other lets the lease lapse, and the command looked only once. It then advised a switchover to the member that was
 the primary already. So the fault was the product's. The command now waits up to 10 s for the lease, and then says that no standby follows.
-My first fix still failed 1 of 16 shaken runs: it looked at the best-informed member's answer, and without its lease the primary need not be that. It now looks at the member's own.
+My first two fixes still failed 1 of 16 and 2 of 23 shaken runs. Both trusted the best-informed answer, which without a lease may be the standby's, and that may still think that the primary serves. Only the member's own answer counts now, and 36 of 36 pass.
 `a_lapsed_lease_is_no_reason_for_a_switchover` holds the last standby to show it.

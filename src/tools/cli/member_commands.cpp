@@ -386,10 +386,10 @@ std::vector<server::Overview> census_with_lease(const Contact& contact, const cl
   for (const Time deadline = LeaseClock::now() + time_to_take_over;;
        std::this_thread::sleep_for(50ms)) {
     std::vector<server::Overview> overviews = contact.census();
-    // Without its lease it need not come first.
+    // Without its lease it need not come first, and the others may not know yet.
     const auto own = std::ranges::find(overviews, self, &server::Overview::name);
     const bool leads = own != overviews.end() && own->status.role == cluster::Role::primary;
-    if (!leads || serving_primary(overviews.front().status)) return overviews;
+    if (!leads || serving_primary(own->status)) return overviews;
     if (LeaseClock::now() > deadline) {
       throw Unavailable("neither standby follows it; see `strake cluster status`");
     }

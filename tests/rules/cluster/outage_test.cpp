@@ -332,13 +332,29 @@ TEST_F(FirstCopy, LD8LeavesTheFirstMemberAloneUntilItsJoinerIsInSync) {
 
 TEST_F(FirstCopy, IsFollowedUnaidedByANewEtcdIfOneOfTheFirstTwoVotersDies) {
   heal();
+  cluster.etcd.set_path("b", Etcd::Path::loses_answers);  // So it cannot follow yet.
   ASSERT_TRUE(soon([&] { return b.process().report().seated; }, 20s));
   a.process().crash_voter();
+  cluster.etcd.set_path("b", Etcd::Path::open);
   write(q, "2");
   ASSERT_EQ(in_sync().size(), 1U);
   const std::uint64_t first = founding();
   expect_the_cluster_to_form();
   EXPECT_EQ(founding(), first + 1);
+  EXPECT_EQ(truth(q), "2");
+}
+
+TEST_F(FirstCopy, NeedsVouchesIfEtcdDiesWhileTheJoinerIsBeingAdded) {
+  heal();
+  for (const char* name : {"a", "b"}) cluster.etcd.set_path(name, Etcd::Path::loses_swaps);
+  ASSERT_TRUE(soon([&] { return a.membership.stage == cluster::Stage::first; }, 20s));
+  a.process().crash_voter();
+  for (const char* name : {"a", "b"}) cluster.etcd.set_path(name, Etcd::Path::open);
+  pass(15s);
+  write(q, "2");
+  ASSERT_EQ(in_sync().size(), 1U);
+  for (Node* node : {&a, &b}) EXPECT_EQ(node->vouch(), std::nullopt);
+  expect_the_cluster_to_form();
   EXPECT_EQ(truth(q), "2");
 }
 
