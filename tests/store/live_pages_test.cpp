@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "store/page_reader.hpp"
+#include "store/pages/chain.hpp"
 #include "store/rig.hpp"
 
 namespace strake::test {
@@ -89,6 +90,51 @@ TEST(LivePages, WhatHasChangedIsKnownAfterManyCommits) {
             expected.without(ObjectSet(7)));
 }
 
+TEST(LivePages, WithNoSpareMemoryEveryVersionOfABusyPageIsNearAnImage) {
+  using namespace storage;
+  for (const CommitNumber between_images : {1, 7, 48}) {
+    ImageCache cache;
+    Chain chain(1, Location(0, Location::unit));
+    for (CommitNumber commit = 2; commit <= 1000; ++commit) {
+      chain.append(commit, {.place = {.size = 8}}, 0);
+      if (commit % between_images == 0) chain.cache(*chain.exactly(commit), cache, 1, Page());
+    }
+    std::size_t kept = 0;
+    for (CommitNumber commit = 2; commit <= 1000; ++commit) {
+      auto& image = chain.exactly(commit)->cached;
+      if (image && image->tier() == ImageCache::Tier::derived) image.reset();
+      kept += image ? 1 : 0;
+      const Recipe recipe = chain.recipe(1, *chain.exactly(commit), Use::no);
+      ASSERT_LT(recipe.changes.size(), 2 * Chain::milestone_interval);
+    }
+    EXPECT_LE(kept, 1000 / Chain::milestone_interval + 1);
+  }
+}
+
+Redo random_redo(Rig& rig, std::uint64_t serials, bool many_patches) {
+  const auto fill = static_cast<std::byte>(rig.draw(256));
+  RedoBuilder redo;
+  const bool clears = rig.draw(150) == 0;
+  if (clears) redo.clear(1);
+  const std::uint64_t stride = rig.draw(20) == 0 ? 4 : serials;
+  for (auto serial = rig.draw(stride); serial < serials; serial += 1 + rig.draw(stride)) {
+    const ObjectId id = object_id(1, static_cast<Serial>(serial));
+    const std::vector bytes(rig.draw(40), fill);
+    const auto offset = static_cast<std::uint32_t>(rig.draw(20));
+    const std::uint64_t choice = rig.draw(many_patches ? 8 : 40);
+    if (choice < 2) {
+      redo.patch(id, offset, bytes, /*extends=*/choice == 0);
+    } else if (choice == 2 && !clears) {
+      redo.add_to(id, Adds().with(offset, 3).bytes());
+    } else if (choice % 3 == 0) {
+      redo.erase(id);
+    } else {
+      redo.put(id, choice % 4 == 0 ? Kind::stub : Kind::plain, bytes);
+    }
+  }
+  return redo.finish();
+}
+
 // Every kind of record, in runs that are long enough for lists to grow and images to be replaced.
 TEST(LivePages, EveryVersionIsWhatItsRedoBuilds) {
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
@@ -96,26 +142,7 @@ TEST(LivePages, EveryVersionIsWhatItsRedoBuilds) {
     const std::uint64_t serials = seed % 2 == 0 ? 12 : 300;
     std::deque<std::pair<Snapshot, Page>> versions{{rig.store->newest(), Page()}};
     for (int step = 0; step < 400; ++step) {
-      RedoBuilder redo;
-      const bool clears = rig.draw(150) == 0;
-      if (clears) redo.clear(1);
-      const std::uint64_t stride = rig.draw(20) == 0 ? 4 : serials;
-      for (auto serial = rig.draw(stride); serial < serials; serial += 1 + rig.draw(stride)) {
-        const ObjectId id = object_id(1, static_cast<Serial>(serial));
-        const std::vector bytes(rig.draw(40), static_cast<std::byte>(step));
-        const auto offset = static_cast<std::uint32_t>(rig.draw(20));
-        const std::uint64_t choice = rig.draw(seed % 3 == 0 ? 8 : 40);
-        if (choice < 2) {
-          redo.patch(id, offset, bytes, /*extends=*/choice == 0);
-        } else if (choice == 2 && !clears) {
-          redo.add_to(id, Adds().with(offset, 3).bytes());
-        } else if (choice % 3 == 0) {
-          redo.erase(id);
-        } else {
-          redo.put(id, choice % 4 == 0 ? Kind::stub : Kind::plain, bytes);
-        }
-      }
-      const Redo part = redo.finish();
+      const Redo part = random_redo(rig, serials, seed % 3 == 0);
       ASSERT_EQ(rig.commit({{part}}), Admission::granted);
       versions.emplace_back(rig.store->newest(), apply_redo(versions.back().second,
                                                             std::array{part.pages()[0].records}));
@@ -177,7 +204,7 @@ TEST(Reclaimer, FreesNothingThatAGuardMayHaveSeen) {
   int freed = 0;
   storage::Reclaimer reclaimer(100);
   const auto retire = [&] {
-    reclaimer.retire(std::unique_ptr<Item>(new Item{&freed}), 80);
+    reclaimer.retire(std::make_unique<Item>(&freed), 80);
     for (int i = 0; i < 3; ++i) reclaimer.collect();
   };
   retire();

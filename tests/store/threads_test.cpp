@@ -81,14 +81,49 @@ TEST_F(StoreOnDisk, ReadersSeeTheirStateWhileAllElseRuns) {
   for (CommitNumber back = 0; back < pages; ++back) verify(store, store.newest(), back);
 }
 
+constexpr Serial serials = 8;
+constexpr PageId some_pages = 101;
+
+PageId page_of_commit(CommitNumber commit) {
+  return static_cast<PageId>(1 + commit % some_pages * 50);
+}
+
+void check_borrowed(Store& store, const Snapshot& state, CommitNumber back) {
+  const CommitNumber now = state.commit();
+  if (now <= back + serials) return;
+  const auto number_in = [](const PageView& page, Serial serial) {
+    return load<CommitNumber>(page.find(serial).value().bytes.data());
+  };
+  const CommitNumber earlier = now - back;
+  const PageId page = page_of_commit(earlier);
+  for (const PageId id : {PageId{0}, page}) std::ignore = store.read(id, state, false);
+
+  PageReader reader(store, state, false);
+  const auto hot = reader.find(0);
+  const auto cold = reader.find(page);
+  const Bytes redo = store.logged_redo(page, earlier);
+  const bool has_redo = !redo.empty() && earlier > store.folded_through();
+  std::this_thread::yield();
+  for (CommitNumber commit = now; hot && commit + serials > now; --commit) {
+    ASSERT_EQ(number_in(*hot, commit % serials), commit);
+  }
+  if (hot) {
+    ASSERT_EQ(number_in(*hot, serials), now);
+  }
+  if (cold) {
+    ASSERT_EQ(number_in(*cold, earlier % serials), earlier);
+  }
+  if (has_redo) {
+    ASSERT_EQ(load<CommitNumber>(redo.data() + 8), earlier);
+  }
+  if (const auto changed = store.changed_since(0, now - 2, state)) {
+    ASSERT_TRUE(changed->contains(now % serials) && changed->contains((now - 1) % serials));
+  }
+}
+
 // Commit `n` writes its number to object `n % serials` of two pages, and brings a counter up to it.
 // There is no room for all the pages, so they are also evicted while they are borrowed.
 TEST_F(StoreOnDisk, BorrowedPagesStayRightWhileTheyAreChangedFoldedAndEvicted) {
-  constexpr Serial serials = 8;
-  constexpr PageId some_pages = 101;
-  const auto page_of_commit = [](CommitNumber commit) {
-    return PageId(1 + commit % some_pages * 50);
-  };
   StoreOptions options = StoreOptions::tiny();
   options.memory_bytes = 1 << 20;
   options.old_version_bytes = 1 << 30;
@@ -99,32 +134,6 @@ TEST_F(StoreOnDisk, BorrowedPagesStayRightWhileTheyAreChangedFoldedAndEvicted) {
   Store::create(disk, 1, options);
   Store store(disk, options, 1);
 
-  const auto check_state = [&](const Snapshot& state, CommitNumber back) {
-    const CommitNumber now = state.commit();
-    if (now <= back + serials) return;
-    const auto number_in = [](const PageView& page, Serial serial) {
-      return load<CommitNumber>(page.find(serial).value().bytes.data());
-    };
-    const CommitNumber earlier = now - back;
-    const PageId page = page_of_commit(earlier);
-    for (const PageId id : {PageId{0}, page}) std::ignore = store.read(id, state, false);
-
-    PageReader reader(store, state, false);
-    const auto hot = reader.find(0);
-    const auto cold = reader.find(page);
-    const Bytes redo = store.logged_redo(page, earlier);
-    const bool has_redo = !redo.empty() && earlier > store.folded_through();
-    std::this_thread::yield();
-    for (CommitNumber commit = now; hot && commit + serials > now; --commit) {
-      ASSERT_EQ(number_in(*hot, commit % serials), commit);
-    }
-    if (hot) ASSERT_EQ(number_in(*hot, serials), now);
-    if (cold) ASSERT_EQ(number_in(*cold, earlier % serials), earlier);
-    if (has_redo) ASSERT_EQ(load<CommitNumber>(redo.data() + 8), earlier);
-    if (const auto changed = store.changed_since(0, now - 2, state)) {
-      ASSERT_TRUE(changed->contains(now % serials) && changed->contains((now - 1) % serials));
-    }
-  };
   const auto until_done = [&](auto step) {
     return std::jthread([&store, step]() mutable {
       while (store.newest().commit() < commits) {
@@ -135,7 +144,7 @@ TEST_F(StoreOnDisk, BorrowedPagesStayRightWhileTheyAreChangedFoldedAndEvicted) {
   const auto maintain = [&] { return store.maintain(); };
   const auto read = [&, state = store.newest(), turn = 0]() mutable {
     if (++turn % 20 == 0) state = store.newest();
-    check_state(turn % 2 == 0 ? state : store.newest(), turn * 7 % some_pages);
+    check_borrowed(store, turn % 2 == 0 ? state : store.newest(), turn * 7 % some_pages);
     return false;
   };
   const std::array threads{until_done([&] { return store.flush().has_value(); }),

@@ -115,12 +115,20 @@ void Chain::note_size(CommitNumber commit, std::size_t size) {
   growth_ = 0;
 }
 
+bool Chain::is_milestone(const Version& version) const {
+  if (index_of(version) < base_ + milestone_interval) return false;
+  const auto is_kept = [](const Version& earlier) {
+    return earlier.cached && earlier.cached->tier() == ImageCache::Tier::current;
+  };
+  return std::ranges::none_of(std::span(&version - (milestone_interval - 1), &version), is_kept);
+}
+
 bool Chain::cache(Version& version, ImageCache& cache, PageId id, const Page& page) {
   using enum ImageCache::Tier;
   const bool is_old = index_of(version) < base_;
   Version* const former = is_old ? nullptr : newest_image();
   const bool leads = !is_old && (former == nullptr || former < &version);
-  if (leads && former != nullptr) former->cached->move_to(derived);
+  if (leads && former != nullptr && !is_milestone(*former)) former->cached->move_to(derived);
   const auto tier = leads ? current : is_old && version.stored() ? old : derived;
   version.cached = std::make_unique<ImageCache::Entry>(cache, tier, id, version.commit, page);
   return leads;

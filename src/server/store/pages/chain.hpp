@@ -1,5 +1,6 @@
 #pragma once
 #include <limits>
+#include <ranges>
 
 #include "store/log/kept_log.hpp"
 #include "store/pages/image_cache.hpp"
@@ -64,7 +65,8 @@ struct SpaceUse {
 // 4. A live page rests on the newest cached image, which is no older than the base.
 class Chain {
  public:
-  // Every so many unfolded versions, a page that is not live is worth building.
+  // Every so many unfolded versions one stays built, as a milestone. Otherwise a view that is
+  // behind a busy page would replay all of its redo, and fall further behind.
   static constexpr std::size_t milestone_interval = 32;
   // A snapshot's version is stored rather than left further than this from a stored one. Each
   // change in between may take a read of the log.
@@ -86,8 +88,8 @@ class Chain {
   // Whether the newest version can be built with no read of the page file.
   [[nodiscard]] bool in_memory() const {
     const auto cached = [](const Version& version) { return version.cached != nullptr; };
-    return base().location.size() == 0 ||
-           std::ranges::any_of(std::span(versions_).subspan(base_), cached);
+    return base().location.size() == 0 || live.page ||
+           std::ranges::any_of(std::span(versions_).subspan(base_) | std::views::reverse, cached);
   }
   [[nodiscard]] const SpaceUse& space_use() const { return footprint_; }
   // The newest image is no larger than this, and exactly this large if measured().
@@ -126,8 +128,8 @@ class Chain {
   // Says whether the new version should be built at once, as a milestone or to measure it.
   bool append(CommitNumber commit, Change change, std::size_t growth);
   void note_size(CommitNumber commit, std::size_t size);
-  // Gives the version its image, which takes the rank of an earlier one. Says whether it is the
-  // newest image.
+  // Gives the version its image, which takes the rank of an earlier one unless that is a milestone.
+  // Says whether it is the newest image.
   bool cache(Version& version, ImageCache& cache, PageId id, const Page& page);
   // Records where a version is now stored. Returns where it was before.
   Location store(Version& version, Location location);
@@ -155,6 +157,8 @@ class Chain {
   [[nodiscard]] std::size_t index_of(const Version& version) const {
     return &version - versions_.data();
   }
+  // Whether neither the base nor an earlier milestone is near this unfolded version.
+  [[nodiscard]] bool is_milestone(const Version& version) const;
   void recount();
 
   std::vector<Version> versions_;

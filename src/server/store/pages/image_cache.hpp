@@ -24,7 +24,7 @@ class ImageCache {
   // In the order of eviction.
   enum class Tier : std::uint8_t {
     old,      // Only snapshots can see it.
-    current,  // A page's newest image.
+    current,  // A page's newest image, or a milestone.
     derived,  // Any other of a page. Beyond a small allowance it has only spare room.
   };
 
