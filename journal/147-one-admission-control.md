@@ -68,6 +68,6 @@ Between the first two rows came a new scheduler, live pages and retained objects
 - In `tangle` the status showed 25 ms of waiting for the core, 1 ms for a worker, no backlog, and 800 open updates. Workers had time to spare, so they admitted everybody. That is the case for which the gate had its line.
   With it, about 250 were open and a commit's waits for locks fell from 100 ms to 12. The reruns did not fall, and their cause was not found.
   A profile had the core busy for little over half of the time, while messages waited 40 ms for it on average. So the hand-over between its visitors is a suspect. The host took 1 to 2 CPUs in the runs of the last column.
-- In `keys` the core took a quarter of a CPU, and 28% of all samples were in `apply_redo`, rebuilding pages for readers. That is the store's, and no rule of admission mends it.
+- In `keys` the core took a quarter of a CPU, and 28% of all samples were in `apply_redo`, rebuilding pages for readers. That is the store's, and no rule of admission mends it. It has since been [fixed](135-live-pages.md#a-collapse), and `keys` then did all of its 4,800 edits a second.
 
 **So the target for overload was not met in Heavy** at these commits. A cluster was not run.

@@ -168,6 +168,8 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 131 [As few workers awake as the load needs](131-few-workers-awake.md)
 - 132 [GnuTLS for the server's end](132-gnutls-in-the-server.md)
 - 133 [A crowd at the door, and a monitor that asks often](133-crowds-and-monitors.md)
+- 135 [Live pages](135-live-pages.md)
+- 136 [Indexing a group, and folding](136-indexing-and-folding.md)
 - 140 [Narrow copies](140-narrow-copies.md)
 - 141 [Cheaper notices, and what each exchange is for](141-cheaper-notices.md)
 - 145 [A cheaper core](145-a-cheaper-core.md)

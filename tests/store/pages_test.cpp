@@ -11,7 +11,7 @@ namespace {
 
 using Call = SimDisk::Operation::Kind;
 
-StoreOptions roomy() {
+StoreOptions keeping_old_versions() {
   StoreOptions options = StoreOptions::tiny();
   options.old_version_bytes = 1 << 30;
   return options;
@@ -24,7 +24,7 @@ void rewrite(Rig& rig, PageId page) {
 }
 
 TEST(StoreSnapshots, H16IdleReaderKeepsOneVersionOfEachPageAndNoLog) {
-  Rig rig(1, roomy());
+  Rig rig(1, keeping_old_versions());
   for (PageId page = 0; page < 100; ++page) rewrite(rig, page);
   {
     const Snapshot idle = rig.store->newest();
@@ -39,7 +39,7 @@ TEST(StoreSnapshots, H16IdleReaderKeepsOneVersionOfEachPageAndNoLog) {
 }
 
 TEST(StoreSnapshots, OldVersionsGoInFewStepsSinceEachMayWaitForTheDisk) {
-  StoreOptions options = roomy();
+  StoreOptions options = keeping_old_versions();
   options.memory_bytes = 64 << 20;
   Rig rig(1, options);
   const auto write_all = [&] {
@@ -57,7 +57,7 @@ TEST(StoreSnapshots, OldVersionsGoInFewStepsSinceEachMayWaitForTheDisk) {
 
 TEST(StoreSnapshots, OldVersionsGoLittleByLittleWhileTheCleanerFolds) {
   constexpr PageId pages = 5000;
-  StoreOptions options = roomy();
+  StoreOptions options = keeping_old_versions();
   options.memory_bytes = 64 << 20;
   Rig rig(1, options);
   const auto write_all = [&] {
@@ -135,7 +135,7 @@ TEST(StoreSnapshots, Q3ABackupGivesWayOnAFullDisk) {
 TEST(StoreSnapshots, AF5ABackupGetsNoCommitRefused) {
   for (const PageId pages : {100, 150, 200}) {
     SCOPED_TRACE(pages);
-    Rig rig(pages, roomy());
+    Rig rig(pages, keeping_old_versions());
     rig.disk.set_capacity(3 << 20);
     for (PageId page = 0; page < pages; ++page) ASSERT_NO_FATAL_FAILURE(rewrite(rig, page));
     std::vector<Snapshot> held;
@@ -160,7 +160,7 @@ void expect_to_outlast_a_huge_commit(Rig& rig, const Snapshot& backup) {
 }
 
 TEST(StoreSnapshots, AF5ABackupOutlastsACommitThatCouldNeverFit) {
-  Rig rig(1, roomy());
+  Rig rig(1, keeping_old_versions());
   rig.disk.set_capacity(3 << 20);
   for (PageId page = 0; page < 200; ++page) rewrite(rig, page);
   const Snapshot backup = rig.store->newest().for_backup();
@@ -170,7 +170,7 @@ TEST(StoreSnapshots, AF5ABackupOutlastsACommitThatCouldNeverFit) {
 }
 
 TEST(StoreSnapshots, AJ4ABackupOutlastsACommitThatAnotherDiskRefuses) {
-  Rig rig(1, roomy());
+  Rig rig(1, keeping_old_versions());
   for (PageId page = 0; page < 20; ++page) rewrite(rig, page);
   const Snapshot backup = rig.store->newest().for_backup();
   for (PageId page = 0; page < 10; ++page) rewrite(rig, page);
@@ -185,7 +185,7 @@ TEST(StoreSnapshots, AJ8NoCommitIsRefusedWhileABackupsRoomComesBack) {
   for (const PageId pages : {150, 200, 210}) {
     for (const PageId seed : {1, 2, 3}) {
       SCOPED_TRACE(testing::Message() << pages << " pages, seed " << seed);
-      Rig rig(seed, roomy());
+      Rig rig(seed, keeping_old_versions());
       rig.disk.set_capacity(2 << 20, "pages");
       for (PageId page = 0; page < pages; ++page) ASSERT_NO_FATAL_FAILURE(rewrite(rig, page));
       for (int round = 0; round < 8; ++round) {
@@ -199,7 +199,7 @@ TEST(StoreSnapshots, AJ8NoCommitIsRefusedWhileABackupsRoomComesBack) {
 // Slabs that are on their way back to the disk count neither there nor in the file.
 TEST(StoreFullDisk, AP4NoCommitIsRefusedForRoomThatACleanerIsMoving) {
   constexpr PageId pages = 200;
-  Rig rig(1, roomy());
+  Rig rig(1, keeping_old_versions());
   for (PageId page = 0; page < pages; ++page) rewrite(rig, page);
   rig.idle();
   const std::uint64_t capacity = rig.disk.used_bytes("pages");
@@ -230,7 +230,7 @@ TEST(StoreFullDisk, AP4NoCommitIsRefusedForRoomThatACleanerIsMoving) {
 
 TEST(StoreSnapshots, AJ6ABackupYieldsOnlyOnceNoViewSharesItsState) {
   constexpr PageId pages = 200;
-  Rig rig(pages, roomy());
+  Rig rig(pages, keeping_old_versions());
   rig.disk.set_capacity(3 << 20);
   for (PageId page = 0; page < pages; ++page) ASSERT_NO_FATAL_FAILURE(rewrite(rig, page));
   std::optional view = rig.store->newest();
@@ -356,7 +356,7 @@ TEST_F(StoreQueuedStates, CommitsDoNotWaitForAStateThatCannotExpire) {
 }
 
 TEST(StoreSnapshots, OldRedoStaysOnDiskWhenMemoryIsShort) {
-  StoreOptions options = roomy();
+  StoreOptions options = keeping_old_versions();
   options.memory_bytes = 1 << 20;
   Rig rig(1, options);
   std::vector<Snapshot> held;
@@ -371,7 +371,7 @@ TEST(StoreSnapshots, OldRedoStaysOnDiskWhenMemoryIsShort) {
 
 TEST(StoreSnapshots, OldRedoLeavesCurrentPagesInMemory) {
   constexpr PageId pages = 1000;
-  StoreOptions options = roomy();
+  StoreOptions options = keeping_old_versions();
   options.memory_bytes = 14 << 20;
   options.max_tail_bytes = 4 << 20;
   Rig rig(1, options);
@@ -396,7 +396,7 @@ class StoreKeptLog : public testing::Test {
   static constexpr PageId pages = 200;
 
   static StoreOptions options() {
-    StoreOptions options = roomy();
+    StoreOptions options = keeping_old_versions();
     options.memory_bytes = 4 << 20;
     options.max_tail_bytes = 1 << 20;
     return options;
@@ -578,7 +578,7 @@ TEST(StorePages, BulkReadsLeaveTheCacheAndRestartsWarmIt) {
 }
 
 TEST(StorePages, ImageThatMovesDuringAReadIsFoundAgain) {
-  Rig rig(1, roomy());
+  Rig rig(1, keeping_old_versions());
   for (PageId page = 0; page <= 200; ++page) rewrite(rig, page);
   rig.idle();
   rig.store = std::make_unique<Store>(rig.disk, rig.options, 1);
@@ -642,7 +642,7 @@ TEST(StorePages, CompactionWaitsForASlowDiskOnceForEachSlab) {
 }
 
 StoreOptions with_backlog_of(std::uint64_t bytes) {
-  StoreOptions options = roomy();
+  StoreOptions options = keeping_old_versions();
   options.memory_bytes = 64 << 20;
   options.min_tail_bytes = options.max_tail_bytes = bytes;
   return options;
