@@ -42,6 +42,32 @@ Taking the waiting bytes off the cache's allowance looked simpler, but each evic
 The last column overlaps the others. Other work shrank the whole between the rows, from 214 µs to 183, and moved some selecting from `gather` into the functions that are counted here.
 **So live pages save about a tenth of `tangle`, and little in `roam`.** There a commit rewrites seven objects of a page, the page is read sixteen times for each change, and one image was shared well enough.
 
+## A collapse
+
+With live pages, `keys` collapsed at 1.2 times the peak's edits ([Heavy](147-one-admission-control.md#what-two-cores-hid)), and 28% of the samples were in `apply_redo`.
+Each new image had made all earlier ones the first to be evicted, where 0.4.0 kept one for every 32 versions. With memory full, a view that was behind a busy leaf's image replayed all its redo from the disk, and so fell further behind.
+"Keep a milestone of a busy page when memory is full" keeps them again, and stops `in_memory` from walking the whole chain inside the core.
+
+| One run each | Edits a second | Rerun |
+|---|---|---|
+| Before | 1,305 to 1,729, and falling | 13 to 18% |
+| After, with the helpers of [entry 136](136-indexing-and-folding.md) gone too | All 4,800, with a p99 of 34 ms | 0.7% |
+
+## What it costs elsewhere
+
+Both builds ran at 0.18 of peak. The later one has other changes too, and lacks that fix.
+
+| | Server µs, before | After | Edit p99 in ms, before | After | View p99, before | After |
+|---|---|---|---|---|---|---|
+| `stall`, whose long check kept its rate | 116 | 104 | 3.3 | 3.1 | 1.0 | 0.9 |
+| `yard --drift 20`, with 1 GB of data in 512 MiB, twice | 145, 145 | **154, 149** | 3.7, 3.8 | **4.8, 5.0** | 1.3, 1.3 | **1.9, 1.6** |
+| `keys` | 207 | 168 | 11 | 5.8 | 5.4 | 2.1 |
+
+**A database larger than memory is a little worse.** Indexing rose from 1.1% to 1.9% and the cleaners from 7.2% to 7.9%, which does not explain the waits. Both later runs had 0.4 CPUs withheld, and neither earlier one.
+A thread that may wait for the disk cannot borrow pages, so it builds each changed one. The slow disk was not run.
+
+In `keys` finding pages fell from 4.8% to 1.9%, but **the cleaners rose from 7.1% to 16.7%.** That was in `Splice::finish`, for pages that were not live, and was not traced.
+
 ## Wrong guesses
 
 - **That a short scan is free.** Testing 40 edits against a set of ranges mispredicts at most of them, and took 6% of `tangle`.
@@ -49,4 +75,4 @@ The last column overlaps the others. Other work shrank the whole between the row
   It was measured only in `tangle` before it was committed.
 - **That stamps should outlast a fold,** to spare clients a whole page. With twelve kept, a view was sent 9,766 bytes against 9,750 in `tangle`, and 30,199 against 29,995 in `roam`. They now end with the fold.
 - **That the budget knew the database's size.** It counted only folded pages. After a load, reading the unfolded ones filled the cache before the backlog had given way. It also allowed an eighth for rounding, where a sixth is true.
-- **That a page that was read once is worth keeping live.** In `yard` its owner then writes it from the cache, and the indexer took 5.4% for lists that nobody read. A page now stops being live if its list fills unread.
+- **That a page that was read once is worth keeping live.** In `yard` its owner then writes it from the cache, and the indexer took 5.4% for lists that nobody read. A page now stops being live if its list fills unread. That was not timed by itself.

@@ -33,7 +33,7 @@ void PageView::last_edits_in(const ObjectSet& serials, Indexes& indexes) const {
     beyond |= wanted - near;
   }
 
-  auto range = serials.ranges().begin();
+  const ObjectSet::Range* range = serials.ranges().begin();
   const auto offer = [&](std::uint16_t index) {
     while (range->last < all[index]) ++range;
     if (all[index] < range->first) return;
