@@ -35,6 +35,7 @@ Relay::Relay(const std::string& /*url*/, Duration round_trip, std::size_t /*byte
 
 Relay::~Relay() = default;
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): it stands in for the real one.
 void Relay::silence(Clock::time_point /*from*/, Clock::time_point /*until*/) {
   throw std::logic_error("a simulated relay cannot go silent");
 }

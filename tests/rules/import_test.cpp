@@ -191,6 +191,7 @@ TEST_F(Batch, TakesOneRoundTripForAHundredRandomKeysOrMore) {
   const auto import = [&](Actor& actor, std::size_t count) {
     std::vector<std::string> keys(count);
     std::vector<Binding<ObjectId>> bindings;
+    bindings.reserve(count);
     for (std::string& key : keys) bindings.push_back({key = fmt::format("{:022}", dice.next()), p});
     actor.db.update([&](Transaction& txn) { txn.bind_many(index, bindings); });
   };

@@ -7,7 +7,7 @@ namespace strake::server {
 namespace {
 
 constexpr int rest_per_read = 3;
-constexpr Duration longest_rest = std::chrono::seconds(2);
+constexpr Duration longest_view_rest = std::chrono::seconds(2);
 // A read has queued behind those of views if it takes this long, and twice as long as without them.
 // They then give way for a multiple of its time.
 constexpr Duration slow_read = std::chrono::milliseconds(40);
@@ -55,7 +55,7 @@ void ViewPace::take_turn(const std::function<void()>& read, std::size_t pages, T
   --reading_;
   last_ended_ = ended;
   if (first && number == begun_) usual_.note(pages, ended - began, ended);
-  rested_ = ended + std::min(rest_per_read * (ended - began), longest_rest);
+  rested_ = ended + std::min(rest_per_read * (ended - began), longest_view_rest);
   changed_.notify_all();
 }
 
