@@ -54,3 +54,56 @@ One run each at 96bc882e, in the default build. Waits are in ms, and CPU in µs 
 - In `tangle` and `roam` the server was busy. Seven CPUs were full, and the eighth, which is kept for the log, was 70% idle. The slowest edits did the same work as the rest, behind a longer queue. The cure is less to do for each request.
 - In the other four the slowest edits waited for the log: about half or more of their time. Reruns explain almost none, but in `spatial`. These runs do not tell the disk's share of that wait from the indexer's.
 - Locks and callbacks are under 3% of the fastest 90%'s time everywhere. So more rules against contention would gain nothing.
+
+## After live pages, narrow copies and the cheaper core
+
+One run each at 9ff33c00, in the [optimised build](128-the-optimised-build.md), on another machine of the same kind. The limits are those above, and were not run again. No answer was wrong, and the host withheld at most 0.23 CPUs.
+
+| | `yard` | `share` | `spatial` | `keys` | `tangle` | `roam` |
+|---|---|---|---|---|---|---|
+| Carried; done, % | Yes | Yes | Yes | Yes | No; 100 | No; 98 |
+| **Edit, typical** | 2.2 (0.72) | 2.9 (0.69) | 3.2 (0.85) | 3.9 (0.79) | 6.3 (0.85) | 218 (0.93) |
+| **Edit, p99** | 5.0 (1.3) | 8.0 (1.2) | 9.2 (1.4) | 10 (1.3) | 344 (1.5) | 1,342 (2.1) |
+| View, p99 | 1.3 (0.38) | 3.4 (0.36) | 3.2 (0.47) | 2.8 (0.45) | 147 (0.43) | 1,309 (0.85) |
+| Server CPU | 68 (28) | 97 (27) | 121 (56) | 131 (54) | 155 (60) | 197 (87) |
+| Client CPU | 169 (63) | 265 (61) | 321 (101) | 396 (96) | 339 (99) | 313 (124) |
+| Round trips | 0.51 (0.34) | 0.72 (0.34) | 1.38 (0.97) | 1.39 (0.97) | 1.19 (1.13) | 1.58 (1.88) |
+| KB sent | 1.8 (1.5) | 2.5 (1.5) | 15 (8.4) | 13 (8.4) | 10 (3.9) | 28 (15) |
+| **An edit's phases: typical, p99** | | | | | | |
+| Late | 0.06, 0.36 | 0.06, 0.59 | 0.07, 0.88 | 0.08, 1.0 | 0.08, 151 | 151, 1,275 |
+| Client | 0.20, 0.61 | 0.33, 0.97 | 0.31, 1.4 | 0.57, 1.5 | 0.38, 19 | 0.23, 60 |
+| Exchanges | 0.57, 2.0 | 0.77, 3.4 | 1.0, 3.1 | 1.6, 4.3 | 1.6, 42 | 53, 78 |
+| Locks | 0, 0 | 0, 0 | 0, 2.7 | 0, 1.9 | 0, 105 | 0, 12 |
+| Callbacks | 0, 0.48 | 0, 0.72 | 0, 0.26 | 0, 0 | 0, 0 | 0, 48 |
+| Log | 1.3, 3.1 | 1.6, 5.0 | 1.6, 5.1 | 1.5, 5.1 | 3.8, 138 | 3.3, 29 |
+| **The fastest 90% of edits, mean** | | | | | | |
+| Late; client | 0.07; 0.21 | 0.09; 0.35 | 0.12; 0.35 | 0.14; 0.61 | 0.20; 0.44 | 192; 1.8 |
+| Exchanges; locks and callbacks; log | 0.58; 0.01; 1.3 | 0.78; 0.03; 1.6 | 1.0; 0.04; 1.7 | 1.6; 0.03; 1.5 | 1.8; 0.14; 4.8 | 44; 2.4; 5.6 |
+| **The slowest 1%, mean** | | | | | | |
+| Late; client | 0.24; 0.32 | 0.42; 0.73 | 0.39; 0.76 | 0.41; 1.2 | 202; 67 | 1,425; 2.3 |
+| Exchanges; locks and callbacks; log | 2.0; 1.1; 2.8 | 4.3; 0.49; 4.7 | 3.1; 2.1; 4.6 | 5.2; 2.0; 5.6 | 26; **142**; 45 | 54; 2.9; 7.2 |
+| **The machines, over the whole run** | | | | | | |
+| Server's 8 CPUs: computing, kernel, idle | 1.1, 1.3, 5.5 | 1.8, 1.5, 4.5 | 2.1, 2.0, 3.7 | 2.5, 2.1, 3.3 | 3.3, 1.9, 2.5 | 4.3, 2.4, 1.2 |
+| Of that: workers, log and indexer, cleaners | 1.4, 0.56, 0.14 | 2.0, 0.70, 0.27 | 3.1, 0.69, 0.20 | 3.5, 0.58, 0.22 | 3.7, 1.1, 0.37 | 5.6, 0.68, 0.31 |
+| Clients' 24 CPUs: computing, kernel, idle | 3.9, 1.8, 18 | 6.8, 2.2, 15 | 7.4, 3.4, 13 | 10, 3.2, 10 | 8.5, 3.0, 12 | 7.6, 2.9, 13 |
+| Disk: busy, %; MB written a second | 57; 176 | 64; 280 | 56; 180 | 55; 176 | 62; 194 | 56; 310 |
+
+**What stands in the way now.**
+
+- **`tangle` waits, and no longer computes.** Its server has 2.5 CPUs idle. But the two threads that force and index use 1.1 CPUs, and the log phase's p99 is 138 ms. Commits hold their locks meanwhile, so others queue and are rerun.
+  The likely cause is that indexing and posting notices are one serial stage, which falls behind in spells. That has not been traced. [Sharing a group among threads](136-indexing-and-folding.md) lost as it was built.
+- **`roam` is still short of CPU,** and has gained least. It is sent nearly twice what it lacks, and 1.2 CPUs idle while it queues, 0.7 of them kept for the log.
+- **The kernel is now 35 to 54% of the server's CPU.** In `yard` it alone takes 39 µs, and half of 0.4.0's whole cost is 41. In an earlier profile, sending was a fifth of all samples, and over half of that was waking the client, which only loopback charges to the server.
+  So halving `yard` needs fewer messages and fewer forces, and not only faster code.
+
+## A cluster
+
+`bench/scripts/failover` at ef059e16, in the default build, once. The primary had 8 cores, each standby 3 and the clients 18. Nothing failed, and no answer was wrong.
+
+| | Result |
+|---|---|
+| `yard` at peak for 30 s | Carried: edits 4.7 ms typical and 14 at p99, with no standby dropped |
+| `spatial` likewise | Not carried: 10 and 772 |
+| Two switchovers | Gaps of 84 and 79 ms, and normal waits after 2.5 s |
+| A frozen standby | A gap of 271 ms, and normal waits after 0.5 s |
+| Ten kills of the primary | Gaps of 972 to 995 ms. Waits were normal after 9.4 and 5.6 s the first two times, and after 2.3 to 3.6 s the rest |
