@@ -81,7 +81,7 @@ TEST_F(StoreOnDisk, ReadersSeeTheirStateWhileAllElseRuns) {
   for (CommitNumber back = 0; back < pages; ++back) verify(store, store.newest(), back);
 }
 
-constexpr Serial objects_per_page = 8;
+constexpr Serial numbered_objects = 8;
 constexpr PageId some_pages = 101;
 
 PageId page_of_commit(CommitNumber commit) {
@@ -90,7 +90,7 @@ PageId page_of_commit(CommitNumber commit) {
 
 void check_borrowed(Store& store, const Snapshot& state, CommitNumber back) {
   const CommitNumber now = state.commit();
-  if (now <= back + objects_per_page) return;
+  if (now <= back + numbered_objects) return;
   const auto number_in = [](const PageView& page, Serial serial) {
     return load<CommitNumber>(page.find(serial).value().bytes.data());
   };
@@ -104,25 +104,25 @@ void check_borrowed(Store& store, const Snapshot& state, CommitNumber back) {
   const Bytes redo = store.logged_redo(page, earlier);
   const bool has_redo = !redo.empty() && earlier > store.folded_through();
   std::this_thread::yield();
-  for (CommitNumber commit = now; hot && commit + objects_per_page > now; --commit) {
-    ASSERT_EQ(number_in(*hot, commit % objects_per_page), commit);
+  for (CommitNumber commit = now; hot && commit + numbered_objects > now; --commit) {
+    ASSERT_EQ(number_in(*hot, commit % numbered_objects), commit);
   }
   if (hot) {
-    ASSERT_EQ(number_in(*hot, objects_per_page), now);
+    ASSERT_EQ(number_in(*hot, numbered_objects), now);
   }
   if (cold) {
-    ASSERT_EQ(number_in(*cold, earlier % objects_per_page), earlier);
+    ASSERT_EQ(number_in(*cold, earlier % numbered_objects), earlier);
   }
   if (has_redo) {
     ASSERT_EQ(load<CommitNumber>(redo.data() + 8), earlier);
   }
   if (const auto changed = store.changed_since(0, now - 2, state)) {
-    ASSERT_TRUE(changed->contains(now % objects_per_page) &&
-                changed->contains((now - 1) % objects_per_page));
+    ASSERT_TRUE(changed->contains(now % numbered_objects) &&
+                changed->contains((now - 1) % numbered_objects));
   }
 }
 
-// Commit `n` writes its number to object `n % objects_per_page` of two pages, and brings a counter
+// Commit `n` writes its number to object `n % numbered_objects` of two pages, and brings a counter
 // up to it. There is no room for all the pages, so they are also evicted while they are borrowed.
 TEST_F(StoreOnDisk, BorrowedPagesStayRightWhileTheyAreChangedFoldedAndEvicted) {
   StoreOptions options = StoreOptions::tiny();
@@ -158,13 +158,13 @@ TEST_F(StoreOnDisk, BorrowedPagesStayRightWhileTheyAreChangedFoldedAndEvicted) {
   for (CommitNumber commit = 1; commit <= commits; ++commit) {
     const std::vector<CommitNumber> value(100, commit);
     const Bytes bytes = std::as_bytes(std::span(value));
-    const auto serial = static_cast<Serial>(commit % objects_per_page);
+    const auto serial = static_cast<Serial>(commit % numbered_objects);
     RedoBuilder builder;
     builder.put(object_id(0, serial), Kind::plain, bytes.first(8));
     if (commit % 16 == 0) {
-      builder.add_to(object_id(0, objects_per_page), Adds().with(0, 1).bytes());
+      builder.add_to(object_id(0, numbered_objects), Adds().with(0, 1).bytes());
     } else {
-      builder.put(object_id(0, objects_per_page), Kind::plain, bytes.first(8));
+      builder.put(object_id(0, numbered_objects), Kind::plain, bytes.first(8));
     }
     builder.put(object_id(page_of_commit(commit), serial), Kind::plain, bytes);
     const Redo redo = builder.finish();
