@@ -96,6 +96,18 @@ One run each at 9ff33c00, in the [optimised build](128-the-optimised-build.md), 
 - **The kernel is now 35 to 54% of the server's CPU.** In `yard` it alone takes 39 µs, and half of 0.4.0's whole cost is 41. In an earlier profile, sending was a fifth of all samples, and over half of that was waking the client, which only loopback charges to the server.
   So halving `yard` needs fewer messages and fewer forces, and not only faster code.
 
+## Traffic that nothing was tuned on
+
+One pair each at peak, 36d08ce0 and then f64ba0d1, both in the default build with the same benchmark. No answer was wrong. † marks a run in which the host withheld over one CPU, whose waits say little.
+
+| | Carried | Edit p99 | Server CPU | Client CPU |
+|---|---|---|---|---|
+| `refit` | No; no | 302; 285† | 180; 148 | 349; 326 |
+| `review` | No; no | 1,242†; 111† | 208; 174 | 403; 406 |
+| `yard`, to compare | Yes; yes | 9.2†; 4.9 | 93; 64 | 211; 165 |
+
+So the server saves about a sixth on the two [new profiles](167-two-profiles-kept-for-judging.md), and neither has been seen carried.
+
 ## A cluster
 
 `bench/scripts/failover` at ef059e16, in the default build, once. The primary had 8 cores, each standby 3 and the clients 18. Nothing failed, and no answer was wrong.
