@@ -92,6 +92,12 @@ def pairs(figures):
     )
 
 
+def describe_threads(machine):
+    for state in ("running", "runnable"):
+        kinds = {kind: times[state] for kind, times in machine["threads"].items()}
+        yield f"threads {state}: {pairs(kinds)}"
+
+
 def describe_time(result):
     """Lines on a run. Figures that round to zero are left out."""
     edits = result["edit_time"]
@@ -99,8 +105,6 @@ def describe_time(result):
     lines[1] += f"; {edits['slowest_1']['reruns']:.2f} reruns each"
     if machine := result["machine"]:
         lines += [f"CPUs, {side}: {pairs(cpus)}" for side, cpus in machine["cpus"].items()]
-        for state in ("running", "runnable"):
-            kinds = {kind: times[state] for kind, times in machine["threads"].items()}
-            lines.append(f"threads {state}: {pairs(kinds)}")
+        lines += describe_threads(machine)
         lines.append(f"disk, each second: {pairs(machine['disk'])}")
     return "\n".join(f"  {line}" for line in lines)

@@ -91,10 +91,6 @@ class Member:
         if number == signal.SIGKILL:
             self.process.wait()
 
-    def cpu_seconds(self):
-        fields = pathlib.Path(f"/proc/{self.process.pid}/stat").read_text().rsplit(")")[-1].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
 
 class Cluster:
     def __init__(self, options, folder, archive):
