@@ -73,6 +73,24 @@ TEST_F(Rosters, CallAWatcherOnceUntilItAnswers) {
   EXPECT_TRUE(roster.call(0, 1, now).watcher);
 }
 
+TEST(RostersWithAReserve, CallItLastAndLetItRestFirst) {
+  constexpr std::size_t reserve = 3;
+  const Time now{std::chrono::seconds(1)};
+  Roster roster(4, reserve);
+  roster.note_work(0, now);
+  ASSERT_EQ(roster.dismiss(1, now), Duty::stand_by);
+  ASSERT_EQ(roster.dismiss(2, now), Duty::rest);
+  ASSERT_EQ(roster.dismiss(reserve, now), Duty::rest);
+  for (const std::size_t next : {2, 1, 3}) EXPECT_EQ(roster.call(1000, 0, now).worker, next);
+  EXPECT_TRUE(roster.all_at_work());
+
+  const Time later = now + Roster::patience;
+  EXPECT_EQ(roster.dismiss(reserve, later), Duty::watch);  // The others have all stalled.
+  roster.note_work(reserve, later);
+  EXPECT_EQ(roster.dismiss(0, later), Duty::stand_by);
+  EXPECT_EQ(roster.dismiss(reserve, later), Duty::rest);
+}
+
 TEST_F(Rosters, NeverLetAllSleepersRestDuringATurn) {
   std::mt19937 dice(1);  // NOLINT(cert-msc*): a test must repeat.
   for (int step = 0; step < 100'000; ++step) {

@@ -11,6 +11,7 @@ namespace strake::net {
 // Keeps the calling thread, and all that it starts, off one of its CPUs. It does nothing if they
 // are few, or a quota limits them. Call it once, before there are other threads.
 void set_cpu_aside();
+[[nodiscard]] bool has_cpu_set_aside();
 // Confines the calling thread to that CPU, if there is one.
 void move_to_cpu_set_aside();
 

@@ -89,8 +89,10 @@ void set_cpu_aside() {
   if (sched_setaffinity(0, sizeof rest, rest.data()) == 0) cpu_set_aside = cpu;
 }
 
+bool has_cpu_set_aside() { return cpu_set_aside >= 0; }
+
 void move_to_cpu_set_aside() {
-  if (cpu_set_aside < 0) return;
+  if (!has_cpu_set_aside()) return;
   CpuSet one{};
   CPU_SET_S(cpu_set_aside.load(), sizeof one, one.data());
   sched_setaffinity(0, sizeof one, one.data());  // If it is refused, the thread shares the others'.

@@ -28,6 +28,10 @@ void Roster::note_work(std::size_t worker, Time now, bool brief) {
 
 Roster::Duty Roster::dismiss(std::size_t worker, Time now) {
   attends_until_[worker] = Time::min();
+  if (worker == reserve_ && (watchers_ > 0 || standby_)) {
+    resting_.insert(resting_.begin(), worker);
+    return duties_[worker] = Duty::rest;
+  }
   if (attending(now) == 0) {
     ++watchers_;
     return duties_[worker] = Duty::watch;
@@ -53,7 +57,8 @@ Roster::Call Roster::call(std::size_t brief_turns, std::size_t long_turns, Time 
   if (all_at_work()) return {};
   const std::size_t attendants = attending(now);
   if (attendants == 0 || brief_turns + (turns_each * long_turns) > turns_each * attendants) {
-    const std::size_t helper = resting_.empty() ? standby_.value() : take_resting();
+    const bool calls_standby = resting_.empty() || (standby_ && resting_.back() == reserve_);
+    const std::size_t helper = calls_standby ? standby_.value() : take_resting();
     if (standby_ != helper) duties_[helper] = Duty::work;
     note_work(helper, now);
     return {.worker = helper};

@@ -18,6 +18,8 @@ namespace strake::server {
 // 3. During any turn, some sleeping worker watches or stands by. So a worker that stalls holds up
 //    other tasks for no longer than `patience`.
 // 4. An idle server has no timers: the worker that stands by goes back to watching.
+// 5. The *reserve* shares its CPU with the log. It is the last to be called, and rests whenever
+//    another worker watches or stands by.
 class Roster {
  public:
   static constexpr Duration patience = std::chrono::microseconds(300);
@@ -35,7 +37,8 @@ class Roster {
   };
 
   // All begin at work.
-  explicit Roster(std::size_t workers) : duties_(workers), attends_until_(workers, Time::min()) {}
+  explicit Roster(std::size_t workers, std::optional<std::size_t> reserve = {})
+      : reserve_(reserve), duties_(workers), attends_until_(workers, Time::min()) {}
 
   [[nodiscard]] Duty duty_of(std::size_t worker) const { return duties_[worker]; }
   [[nodiscard]] bool all_at_work() const { return watchers_ == 0 && !standby_ && resting_.empty(); }
@@ -56,6 +59,7 @@ class Roster {
   [[nodiscard]] std::size_t attending(Time now) const;
   [[nodiscard]] std::size_t take_resting();
 
+  const std::optional<std::size_t> reserve_;
   std::vector<Duty> duties_;
   std::vector<Time> attends_until_;
   Time unattended_at_;

@@ -89,8 +89,8 @@ class Scheduler {
  public:
   enum class Place : std::uint8_t { front, behind, backlog };
 
-  Scheduler(std::size_t workers, Alarm& alarm)
-      : alarm_(alarm), sleepers_(workers), roster_(workers) {
+  Scheduler(std::size_t workers, std::optional<std::size_t> reserve, Alarm& alarm)
+      : alarm_(alarm), sleepers_(workers), roster_(workers, reserve) {
     add_to(epoll_, doorbell_.get(), EPOLLIN | EPOLLET, doorbell_number);
   }
 
@@ -363,11 +363,14 @@ void Task::leave() {
   if ((state_.fetch_or(absent) & absent) == 0) scheduler_->remove(*this);
 }
 
-Workers::Workers(std::size_t count, Alarm& alarm)
-    : scheduler_(std::make_unique<Scheduler>(count, alarm)) {
+Workers::Workers(std::size_t count, Alarm& alarm) {
+  std::optional<std::size_t> reserve;
+  if (net::has_cpu_set_aside()) reserve = count++;
+  scheduler_ = std::make_unique<Scheduler>(count, reserve, alarm);
   try {
     for (std::size_t number = 0; number < count; ++number) {
-      threads_.push_back(net::start_thread("strake-net", [this, number, &alarm] {
+      threads_.push_back(net::start_thread("strake-net", [this, number, reserve, &alarm] {
+        if (number == reserve) net::move_to_cpu_set_aside();
         alarm.guard([&] { scheduler_->serve(number); });
       }));
     }

@@ -77,7 +77,8 @@ class Workers {
  public:
   static constexpr Duration fresh_work_interval = std::chrono::milliseconds(5);
 
-  // A task that throws sounds the alarm.
+  // If a CPU is set aside for the log, one more than `count` uses what the log leaves of it, while
+  // the others are all busy. A task that throws sounds the alarm.
   Workers(std::size_t count, Alarm& alarm);
   Workers(const Workers&) = delete;
   Workers& operator=(const Workers&) = delete;
@@ -93,7 +94,7 @@ class Workers {
  private:
   void stop();
 
-  const std::unique_ptr<Scheduler> scheduler_;
+  std::unique_ptr<Scheduler> scheduler_;
   std::vector<std::jthread> threads_;
 };
 
