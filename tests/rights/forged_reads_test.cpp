@@ -33,6 +33,14 @@ class ForgedReads : public ChangedClient {
     EXPECT_FALSE(tells_a_secret(answers(sub_url, fetch)));
   }
 
+  // Only an account that is not limited can write such a stub.
+  void plant_stub(ObjectId id, const Buffer& stub) const {
+    const auto engineer = api::connect(server.url(), {});
+    client::Work update(*engineer, {});
+    update.put(id, Kind::stub, stub.bytes());
+    update.commit();
+  }
+
   [[nodiscard]] static protocol::PageRequest naming(ObjectId id) {
     return {page_of(id), ObjectSet(serial_of(id))};
   }
@@ -69,7 +77,7 @@ TEST_F(ForgedReads, ReferencesGuessesAndChunks) {
   expect_only_engineers_learn({.reach_bytes = plenty, .leads = {{secret.drawing, 0}}});
 
   const Buffer stub = stored(secret.drawing);
-  forge([&](client::Work& work) { work.put(deck.parts[1], Kind::stub, stub.bytes()); });
+  plant_stub(deck.parts[1], stub);
   expect_only_engineers_learn(
       {.pages = {naming(deck.parts[1])}, .reach_bytes = plenty, .chunks = true});
   EXPECT_THAT([&] { std::ignore = read(sub, deck.parts[1]); }, is_denied("\"secret\""));
@@ -105,7 +113,7 @@ TEST_F(ForgedReads, AComparisonConfirmsNoGuessAtAnothersChunk) {
   write(sub, deck.parts[0], secret.text(sketch_size));
   const Revision guessed = admin.create_revision("guessed");
   const Buffer stub = stored(secret.sketch);
-  forge([&](client::Work& work) { work.put(deck.parts[0], Kind::stub, stub.bytes()); });
+  plant_stub(deck.parts[0], stub);
   const auto differences = [&](View& view) {
     return std::ranges::distance(view.changes(guessed, deck.file));
   };

@@ -2,7 +2,6 @@
 #include "api/catalogue.hpp"
 #include "rights/changed_client.hpp"
 #include "server/raw_client.hpp"
-#include "tree/editor.hpp"
 
 namespace strake::test {
 namespace {
@@ -45,7 +44,7 @@ TEST_F(ForgedWrites, AnAddCarriesNoOtherChangeWithIt) {
 }
 
 TEST_F(ForgedWrites, ItCannotNameItselfTheOwnerOfAnothersPage) {
-  const PageId own = page_of(deck.parts[0]);
+  const ObjectId own = deck.parts[0];
   const auto naming = [&](PageId page, Owner owner) {
     return forging([=](Work& work) { work.name_owner({page, owner}); });
   };
@@ -70,7 +69,7 @@ TEST_F(ForgedWrites, ItsNewPagesGoOnlyToWhatItMayWrite) {
     });
   };
   using enum Owner::Kind;
-  EXPECT_THAT(giving({chunk, page_of(secret.parts[0])}), is_denied("\"secret\""));
+  EXPECT_THAT(giving({chunk, secret.parts[0]}), is_denied("\"secret\""));
   EXPECT_THAT(giving({tree, root_of(secret)}), is_denied("\"secret\""));
   EXPECT_THAT(giving({upload, 0}), is_denied("another account's upload"));
   EXPECT_THAT(giving({nobody, 0}), is_denied("no file"));
@@ -78,36 +77,6 @@ TEST_F(ForgedWrites, ItsNewPagesGoOnlyToWhatItMayWrite) {
     work.put(object_id(work.fresh_page(chunk_file), chunk_serial), Kind::internal, bytes_of("x"));
   };
   EXPECT_THAT(forging(with_no_owner), is_denied("no file"));
-}
-
-TEST_F(ForgedWrites, AForgedStubLeadsNoEngineerToOverwriteAnothersChunks) {
-  for (const ObjectId victim : {secret.drawing, secret.scan}) {
-    const Buffer stub = stored(victim);
-    forge([&](Work& work) { work.put(deck.parts[0], Kind::stub, stub.bytes()); });
-    EXPECT_THROW(write(admin, deck.parts[0], "small again"), Corrupt);
-    EXPECT_THROW(write(admin, deck.parts[0], deck.text(drawing_size)), Corrupt);
-    EXPECT_THROW(admin.update([&](Transaction& tx) { tx.erase(deck.parts[0]); }), Corrupt);
-  }
-  expect_secret_unchanged();
-}
-
-TEST_F(ForgedWrites, AForgedUploadLeadsNoSweepToEraseAnothersChunks) {
-  const Buffer stub = stored(secret.drawing);
-  const auto list = [](Work& work, ObjectId record) {
-    tree::Editor editor;
-    editor.assign({work, api::roots::uploads}, api::key_of(fmt::underlying(record)), 0);
-    editor.place(work);
-  };
-  EXPECT_THAT(forging([&](Work& work) { list(work, secret.drawing); }),
-              is_denied("sub is limited"));
-  forge([&](Work& work) {
-    const PageId page = work.fresh_page(Owner(Owner::Kind::upload, work.limited_tag().value()));
-    work.put(object_id(page, record_serial), Kind::internal, stub.bytes());
-    list(work, object_id(page, record_serial));
-  });
-  Database sweeper = Database::connect(server.url());
-  sweeper.upload().append(bytes_of(deck.text(scan_size)));
-  expect_secret_unchanged();
 }
 
 TEST_F(ForgedWrites, ItsIndexCannotLeadIntoAnother) {

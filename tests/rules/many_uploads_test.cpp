@@ -191,6 +191,17 @@ TEST_F(ManyUploads, APublisherThatWritesAllThatItMayCanCommit) {
   EXPECT_EQ(truth(p).size(), batch + 1);
 }
 
+TEST_F(ManyUploads, TheOwnersOfNewChunksDoNotCountAgainstTheLimit) {
+  // As docs/limits.md counts it.
+  constexpr std::size_t size = 3000;
+  constexpr std::size_t fitting = limits::transaction_redo / (size + 56);
+  Transaction txn = a.db.begin();
+  const auto create = [&] { txn.create(file, bytes_of(std::string(size, 'w'))); };
+  for (std::size_t count = 0; count < fitting; ++count) create();
+  EXPECT_THROW(create(), LimitExceeded);
+  txn.commit();
+}
+
 TEST_F(ManyUploads, AB3SmallOnesThatFitOneCommitNeedNoOther) {
   const auto commit_with = [&](int uploads) {
     Transaction txn = a.db.begin();

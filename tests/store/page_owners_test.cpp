@@ -8,7 +8,7 @@ namespace strake::storage {
 namespace {
 
 constexpr FileId parts{2};
-constexpr PageId stub_page = 2 * extent_pages;
+constexpr ObjectId a_stub = object_id(2 * extent_pages, 5);
 constexpr Resource of_parts{Resource::Kind::file, 2};
 
 void obey(PageOwners& owners, OwnerOrder order) {
@@ -29,9 +29,9 @@ TEST(OwnersOfPages, ACheckpointTakesOnlyTheExtentsThatChanged) {
   const auto owners = with_a_file();
   owners->note_extent(3, {chunk_file, 2});
   obey(*owners, {300, {Owner::Kind::upload, 7}});
-  obey(*owners, {3 * extent_pages + 1, {Owner::Kind::chunk, 300}});
+  obey(*owners, {3 * extent_pages + 1, {Owner::Kind::chunk, object_id(300, record_serial)}});
   const PageOwners::Changes first = owners->changes_after(0);
-  obey(*owners, {300, {Owner::Kind::published, stub_page}});
+  obey(*owners, {300, {Owner::Kind::published, a_stub}});
   obey(*owners, {3 * extent_pages + 1, {Owner::Kind::nobody, 0}});
   const PageOwners::Changes second = owners->changes_after(first.through);
   EXPECT_EQ(second.extents.size(), 1);
@@ -63,8 +63,27 @@ TEST(OwnersOfPages, OtherThreadsReadThemWhileTheyGrow) {
   const std::jthread other(follow);
   for (ExtentIndex index = 3; index < extents; ++index) {
     owners->note_extent(index, {chunk_file, 1});
-    obey(*owners, {index * extent_pages, {Owner::Kind::chunk, stub_page}});
+    obey(*owners, {index * extent_pages, {Owner::Kind::chunk, a_stub}});
   }
+}
+
+TEST(OwnersOfPages, NoThreadSeesHalfOfAChangeOfOwner) {
+  constexpr PageId end = 100 * extent_pages;
+  constexpr Owner uploader(Owner::Kind::upload, 7);
+  constexpr Owner heir(Owner::Kind::published, a_stub);
+  const auto owners = with_a_file();
+  for (PageId page = 3 * extent_pages; page < end; ++page) {
+    owners->note_extent(extent_of(page), {chunk_file, extent_pages});
+    obey(*owners, {page, uploader});
+  }
+  const std::jthread reader([&] {
+    for (PageId page = 3 * extent_pages; page < end; ++page) {
+      Owner found;
+      while ((found = owners->owner_of(page)) == uploader) std::this_thread::yield();
+      EXPECT_EQ(found, heir);
+    }
+  });
+  for (PageId page = 3 * extent_pages; page < end; ++page) obey(*owners, {page, heir});
 }
 
 }  // namespace

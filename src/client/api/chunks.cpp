@@ -32,13 +32,14 @@ Chunks::Chunks(client::Work& work, Bytes stub) : work_(&work) {
   size_ = parsed.size;
   if (Stub::is_direct(size_)) {
     pages_ = std::move(parsed.pages);
-    return;
+  } else {
+    directory_ = std::move(parsed.pages);
+    listed_ = unchanged_ = Stub::chunks_for(size_);
+    pages_.resize(listed_);
+    const auto list = std::as_writable_bytes(std::span(pages_));
+    Chunks(work, list.size(), directory_).read(0, list);
   }
-  directory_ = std::move(parsed.pages);
-  listed_ = unchanged_ = Stub::chunks_for(size_);
-  pages_.resize(listed_);
-  const auto list = std::as_writable_bytes(std::span(pages_));
-  Chunks(work, list.size(), directory_).read(0, list);
+  if (Stub::has_repeats(pages_)) damaged();
 }
 
 std::uint64_t Chunks::size_of(Bytes stub) { return parse(stub).size; }
@@ -148,7 +149,7 @@ Buffer Chunks::save() {
   const bool direct = Stub::is_direct(size_);
   const Bytes list = direct ? Bytes() : std::as_bytes(std::span(pages_));
   Chunks directory(*work_, listed_ * sizeof(PageId), std::move(directory_));
-  directory.owner_ = owner_;
+  if (owner_.is_known()) directory.owner_ = {Owner::Kind::list, owner_.object()};
   if (list.size() < directory.size()) {
     directory.assign(list);
   } else {

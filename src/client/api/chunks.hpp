@@ -33,14 +33,14 @@ class Chunks {
   void read(std::uint64_t offset, std::span<std::byte> into, bool continued = false) const;
   [[nodiscard]] Buffer read_all() const;
 
-  // Call before a change: the page of the stub, or of the upload's record, owns any new chunks.
-  void add_under(PageId page) { owner_ = {Owner::Kind::chunk, page}; }
+  // Call before a change: the stub, or the upload's record, owns any new chunks.
+  void add_under(ObjectId id) { owner_ = {Owner::Kind::chunk, id}; }
   // `offset` is at most size().
   void write(std::uint64_t offset, Bytes bytes);
   // Reuses the pages.
   void assign(Bytes bytes);
   void erase();
-  // Erases a stub's chunks, unless the list of them is lost to damage.
+  // Erases a stub's chunks, unless the list of them is damaged.
   static void erase_readable(client::Work& work, Bytes stub);
   // Finishes a change. The caller stores the stub that it returns.
   [[nodiscard]] Buffer save();

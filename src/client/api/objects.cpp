@@ -99,7 +99,7 @@ Chunks Objects::take_chunks(ObjectId id, const std::optional<Object>& old) {
   const bool large = old && old->kind == Kind::stub;
   if (large) current_.erase(id);
   Chunks chunks = large ? Chunks(*work_, old->bytes) : Chunks(*work_);
-  chunks.add_under(page_of(id));
+  chunks.add_under(id);
   return chunks;
 }
 

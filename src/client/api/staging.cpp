@@ -176,7 +176,7 @@ Chunks Staging::gather(Attempt::Open& open) const {
       throw HistoryDiscarded("the database has lost part of this upload: start another");
     }
   }
-  chunks.add_under(page_of(record_.value()));
+  chunks.add_under(record_.value());
   chunks.write(staged_, tail_);
   return chunks;
 }
@@ -205,7 +205,7 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
     open.work.check_chunks(chunks.pages());
     open.objects.put(id, old, std::move(chunks));
     open.work.erase(record_.value());
-    open.work.name_owner({page_of(record_.value()), {Owner::Kind::published, page_of(id)}});
+    open.work.name_owner({page_of(record_.value()), {Owner::Kind::published, id}});
     open.work.set_aside(bytes_to_unlist);
     open.published.push_back(record_.value());
   }

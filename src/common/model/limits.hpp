@@ -23,6 +23,9 @@ inline constexpr std::size_t transaction_redo = 128 * mib;
 // Beside that, the ends of uploads that a transaction carries itself. Any that would fit in a
 // transaction as plain writes must fit here: sending one ahead costs a commit, and can fail.
 inline constexpr std::size_t upload_tails = transaction_redo;
+// The owners of a transaction's new pages count against neither. Their orders travel in one frame.
+inline constexpr std::size_t owner_orders = 380'000;
+inline constexpr std::size_t commit_redo = transaction_redo + upload_tails + 8 * mib;
 // The core looks at each page that a commit adds to. Past these, a client reads and writes instead.
 inline constexpr std::size_t pages_added_to = 1024;
 

@@ -7,31 +7,28 @@
 
 namespace strake {
 
-Owner Owner::parse(std::uint64_t bits) {
-  const Owner owner(static_cast<Kind>(bits >> value_bits), bits & value_mask);
-  const std::uint64_t most = owner.kind() == Kind::upload    ? value_mask
-                             : owner.kind() == Kind::unknown ? 0
-                                                             : std::numeric_limits<PageId>::max();
-  if (owner.kind() > Kind::nobody || owner.value() > most) {
+Owner Owner::parse(Encoded encoded) {
+  const Owner owner(static_cast<Kind>(encoded.kind), encoded.value);
+  if (owner.kind() > Kind::list || (!owner.is_known() && owner.value() != 0) ||
+      (owner.kind() == Kind::tree && owner.value() > std::numeric_limits<PageId>::max())) {
     throw Malformed("a page's owner is of an unknown kind");
   }
   return owner;
 }
 
 void add_order(RedoBuilder& redo, OwnerOrder order) {
-  const std::uint64_t bits = order.owner.encoded();
-  redo.patch(object_id(owner_orders, order.page), 0, std::as_bytes(std::span(&bits, 1)));
+  redo.patch(object_id(owner_orders, order.page), 0, encode(order.owner).bytes());
 }
 
 std::vector<OwnerOrder> orders_in(const PageRedo& redo) {
   constexpr std::size_t patch_header = 3 * sizeof(std::uint32_t);
-  constexpr std::size_t order_size = patch_header + sizeof(std::uint64_t);
+  constexpr std::size_t order_size = patch_header + Owner::stored_size;
   std::vector<OwnerOrder> orders;
   orders.reserve(redo.records.size() / order_size);
   RedoBuilder again;
   for (Bytes rest = redo.records; rest.size() >= order_size; rest = rest.subspan(order_size)) {
     const OwnerOrder order{load<PageId>(rest.data()),
-                           Owner::parse(load<std::uint64_t>(rest.data() + patch_header))};
+                           decode<Owner>(rest.subspan(patch_header, Owner::stored_size))};
     if (!order.owner.is_known() || (!orders.empty() && order.page <= orders.back().page)) break;
     add_order(again, orders.emplace_back(order));
   }

@@ -16,28 +16,36 @@ class Owner {
   enum class Kind : std::uint8_t {
     unknown,    // The page is unwritten, or an earlier format wrote it.
     tree,       // The value is the tree's root.
-    chunk,      // The value is the page of its stub, or of its upload's record.
+    chunk,      // The value is the id of its stub, or of its upload's record.
     upload,     // The page is a record's. The value is the tag of a limited uploader, or zero.
-    published,  // The page was a record's. The value is the page of the stub that replaced it.
+    published,  // The page was a record's. The value is the id of the stub that replaced it.
     nobody,     // An earlier format wrote the page, and nothing refers to it.
+    list,       // Like a chunk, but its bytes list the object's chunks.
   };
-  static constexpr int value_bits = 56;
-  static constexpr std::uint64_t value_mask = (std::uint64_t{1} << value_bits) - 1;
+  struct Encoded {
+    std::uint8_t kind = 0;
+    std::uint64_t value = 0;
+  };
+  static constexpr std::size_t stored_size = sizeof(Kind) + sizeof(std::uint64_t);
 
   Owner() = default;
-  constexpr Owner(Kind kind, std::uint64_t value)
-      : bits_(static_cast<std::uint64_t>(kind) << value_bits | value) {}
-  [[nodiscard]] static Owner parse(std::uint64_t bits);  // Throws Malformed.
-  [[nodiscard]] std::uint64_t encoded() const { return bits_; }
+  constexpr Owner(Kind kind, std::uint64_t value) : kind_(kind), value_(value) {}
+  constexpr Owner(Kind kind, ObjectId id) : Owner(kind, static_cast<std::uint64_t>(id)) {}
+  [[nodiscard]] static Owner parse(Encoded encoded);  // Throws Malformed.
+  [[nodiscard]] Encoded encoded() const { return {static_cast<std::uint8_t>(kind_), value_}; }
 
-  [[nodiscard]] Kind kind() const { return static_cast<Kind>(bits_ >> value_bits); }
-  [[nodiscard]] std::uint64_t value() const { return bits_ & value_mask; }
-  [[nodiscard]] PageId page() const { return static_cast<PageId>(bits_); }
-  [[nodiscard]] bool is_known() const { return bits_ != 0; }
+  [[nodiscard]] Kind kind() const { return kind_; }
+  [[nodiscard]] std::uint64_t value() const { return value_; }
+  [[nodiscard]] ObjectId object() const { return ObjectId{value_}; }
+  [[nodiscard]] bool is_chunk_or_list() const {
+    return kind_ == Kind::chunk || kind_ == Kind::list;
+  }
+  [[nodiscard]] bool is_known() const { return kind_ != Kind::unknown; }
   bool operator==(const Owner&) const = default;
 
  private:
-  std::uint64_t bits_ = 0;
+  Kind kind_ = Kind::unknown;
+  std::uint64_t value_ = 0;
 };
 
 // The owners of an extent's first pages. Checkpoints and backups store this.

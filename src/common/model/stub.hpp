@@ -39,6 +39,8 @@ struct Stub {
     return is_direct(size) ? chunks_for(size) : chunks_for(chunks_for(size) * sizeof(PageId));
   }
 
+  // A list that names a chunk twice is damaged: a change to one place would change the other.
+  [[nodiscard]] static bool has_repeats(std::span<const PageId> chunks);
   // Nothing unless the object is a sound stub that lists its chunks itself.
   [[nodiscard]] static std::optional<Stub> direct(const Object& object);
 };

@@ -76,9 +76,12 @@ class Survey {
     for (const Object& object : page.objects()) {
       if (object.kind != strake::Kind::stub) continue;
       try {
-        for (const PageId list : api::Chunks::directory_in(object.bytes)) note_chunk(list, id);
+        const ObjectId stub = object_id(id, object.serial);
+        for (const PageId list : api::Chunks::directory_in(object.bytes)) {
+          note_owner(list, {Owner::Kind::list, stub});
+        }
         const api::Chunks chunks(view, object.bytes);
-        for (const PageId chunk : chunks.pages()) note_chunk(chunk, id);
+        for (const PageId chunk : chunks.pages()) note_owner(chunk, {Owner::Kind::chunk, stub});
       } catch (const Corrupt&) {
         continue;  // Nobody can read the object.
       }
@@ -86,10 +89,9 @@ class Survey {
     view.release();
   }
 
-  void note_chunk(PageId chunk, PageId stub_page) {
-    const auto found = std::ranges::lower_bound(owners_, chunk, {}, &OwnerOrder::page);
-    if (found != owners_.end() && found->page == chunk)
-      found->owner = {Owner::Kind::chunk, stub_page};
+  void note_owner(PageId page, Owner owner) {
+    const auto found = std::ranges::lower_bound(owners_, page, {}, &OwnerOrder::page);
+    if (found != owners_.end() && found->page == page) found->owner = owner;
   }
 
   // A leaf that is being merged away has no parent, and is only its heir's donor.

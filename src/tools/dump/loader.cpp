@@ -132,7 +132,7 @@ void Loader::relieve_page(const ObjectLine& line) {
     const Object stored = into.objects.get(id);
     if (stored.kind != Kind::plain) continue;
     api::Chunks chunks(into.work);
-    chunks.add_under(page_of(id));
+    chunks.add_under(id);
     chunks.assign(stored.bytes);
     into.objects.put(id, stored, std::move(chunks));
   }

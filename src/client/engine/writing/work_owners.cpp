@@ -1,4 +1,5 @@
 // How a Work tells the server whose the pages of its trees and chunks are.
+#include "base/codec.hpp"
 #include "engine/writing/work.hpp"
 
 namespace strake::client {
@@ -10,11 +11,8 @@ PageId Work::fresh_page(Owner owner) {
 }
 
 void Work::name_owner(OwnerOrder order) {
-  const std::uint64_t bits = order.owner.encoded();
-  write(owner_orders, {.serial = order.page,
-                       .kind = Kind::internal,
-                       .bytes = Buffer::copy(std::as_bytes(std::span(&bits, 1))),
-                       .offset = 0});
+  write(owner_orders,
+        {.serial = order.page, .kind = Kind::internal, .bytes = encode(order.owner), .offset = 0});
 }
 
 std::optional<std::uint64_t> Work::limited_tag() {

@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "model/limits.hpp"
+#include "model/owner.hpp"
 
 namespace strake::client {
 namespace {
@@ -126,7 +127,12 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
   if (earlier == &absent) earlier = nullptr;
   const std::size_t total =
       redo_bytes_ + logged_size(write) - (earlier != nullptr ? logged_size(*earlier) : 0);
-  check_limit(total);
+  if (page != owner_orders) {
+    check_limit(total);
+  } else if (order_count() == limits::owner_orders) {
+    throw LimitExceeded(fmt::format(
+        "a transaction may outgrow its pages with {} objects; split it up", limits::owner_orders));
+  }
   tell_baselines(object_id(page, write.serial), earlier);
   auto& [entries, growth, is_private, cleared, emptied] = pages_[page];
   undo_.push_back(
@@ -162,8 +168,16 @@ void WriteSet::set_aside(std::size_t bytes) {
   set_aside_ += bytes;
 }
 
+std::size_t WriteSet::order_count() const {
+  const PageWrites* orders = find_in(pages_, owner_orders);
+  return orders != nullptr ? orders->entries.size() : 0;
+}
+
 void WriteSet::check_limit(std::size_t total) const {
-  if (total + set_aside_ <= limits::transaction_redo + exempt_) return;
+  constexpr std::size_t order_size = record_overhead + sizeof(std::uint32_t) + Owner::stored_size;
+  const std::size_t limit = limits::transaction_redo + exempt_;
+  total += set_aside_;
+  if (total <= limit || total <= limit + order_count() * order_size) return;
   throw LimitExceeded(fmt::format("a transaction may write {} MiB; split it up",
                                   limits::transaction_redo / limits::mib));
 }

@@ -125,6 +125,7 @@ class WriteSet {
   using Moment = Replaced::Moment;
 
   [[nodiscard]] auto writes_on(const PageWrites& page) const;
+  [[nodiscard]] std::size_t order_count() const;
   void check_limit(std::size_t total) const;
   void tell_baselines(ObjectId id, const Write* replaced);
 

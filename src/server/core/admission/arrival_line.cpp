@@ -14,7 +14,7 @@ constexpr Duration time_per_byte = 125ns;
 constexpr Duration longest_pause = 1s;
 // A commit is not small once it has taken more than this share of the room.
 constexpr std::size_t small_share = 16;
-constexpr std::size_t largest_commit = limits::transaction_redo + limits::upload_tails;
+constexpr std::size_t largest_commit = limits::commit_redo;
 
 }  // namespace
 

@@ -8,6 +8,7 @@
 #include "base/probe.hpp"
 #include "core/commit/add_check.hpp"
 #include "core/commit/refusal.hpp"
+#include "core/rights/large_object_check.hpp"
 #include "model/revision.hpp"
 #include "model/sequence.hpp"
 #include "store/commit/handover.hpp"
@@ -192,6 +193,11 @@ Ruling Committer::admit(Transaction& transaction) {
     return Failure{
         Cause::unavailable,
         "the server requires its archive, which is stuck or behind; see `strake status`"};
+  }
+  if (const auto& access = transaction.owner.access) {
+    if (auto denied = denial_of_large_objects(*access->rights_in_core(), transaction.parts)) {
+      return std::move(*denied);
+    }
   }
   if (transaction.revision) {
     return revisions_.rule_on(transaction, transaction.owner.peer, last_commit_ + 1,

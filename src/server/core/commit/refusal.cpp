@@ -34,7 +34,7 @@ std::optional<Failure> refusal_of_part(const Session& writer, const Transaction&
                                        const Redo& part, const SpaceMap& space,
                                        const ClaimTable& claims, const Store& store) {
   if (part.size() > 0 && !may_write(writer.peer.role)) return read_only_account();
-  if (transaction.redo_bytes + part.size() > limits::transaction_redo + limits::upload_tails) {
+  if (transaction.redo_bytes + part.size() > limits::commit_redo) {
     return Failure{Cause::limit_exceeded, fmt::format("a transaction may write {} MiB; split it up",
                                                       limits::transaction_redo / limits::mib)};
   }
@@ -53,8 +53,7 @@ std::optional<Failure> refusal_of_part(const Session& writer, const Transaction&
     if (auto refused = refusal_of_orders(redo, writer.peer.role, space)) return refused;
   }
   if (transaction.phase != Transaction::Phase::running) {  // This is its last part.
-    if (auto refused =
-            refusal_of_owners(writer.peer.role, transaction.parts, part, space, store.owners()))
+    if (auto refused = refusal_of_owners(transaction.parts, part, space, store.owners()))
       return refused;
   }
   // Before its locks can overrule the claim's holder.

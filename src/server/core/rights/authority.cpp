@@ -9,7 +9,7 @@ std::shared_ptr<const Rights> Authority::rights_of(const std::string& account) {
   const auto found = accounts_.by_name.find(account);
   const std::uint64_t digest =
       digest_of(found != accounts_.by_name.end() ? found->second.salt : account);
-  const std::uint64_t tag = (digest & Owner::value_mask) | 1;  // Zero is every other account's.
+  const std::uint64_t tag = digest | 1;  // Zero is every other account's.
   return std::make_shared<const Rights>(account, tag, accounts_.grants.held_by(account), owners_,
                                         names_);
 }

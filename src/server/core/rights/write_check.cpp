@@ -5,6 +5,7 @@
 #include "base/codec.hpp"
 #include "core/rights/commit_redo.hpp"
 #include "model/bucket.hpp"
+#include "model/redo_record.hpp"
 
 namespace strake::core {
 namespace {
@@ -56,6 +57,13 @@ bool links_only_within(Resource tree, PageId id, const Page& written, const Comm
 // The library writes a tree's objects whole, so the redo alone shows where they lead.
 bool is_sound_node(Resource tree, const PageRedo& redo, const CommitRedo& commit) try {
   if (redo.patches || redo.clears) return false;
+  for (Bytes rest = redo.records; !rest.empty();) {
+    const RedoRecord record = RedoRecord::take(rest);
+    // Any other kind would pass for a user's object.
+    if (record.operation == RedoRecord::Operation::put && record.object.kind != Kind::internal) {
+      return false;
+    }
+  }
   const bool only_keys = redo.objects.ranges().front().first >= tree::first_bucket_serial;
   if (only_keys && tree.id != uploads_root) return true;
   const Page written = apply_redo(Page(), {&redo.records, 1});

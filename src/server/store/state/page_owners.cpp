@@ -19,7 +19,7 @@ void PageOwners::note_extent(ExtentIndex index, const Extent& extent) {
     }
     std::uint32_t& pages = slot.system.load()->pages;
     if (const std::uint32_t handed_out = std::min(extent.pages, extent_pages); handed_out > pages) {
-      encoded_bytes_ += (handed_out - std::exchange(pages, handed_out)) * sizeof(Owner);
+      encoded_bytes_ += (handed_out - std::exchange(pages, handed_out)) * Owner::stored_size;
     }
   }
   slot.file = static_cast<std::uint64_t>(extent.file);
@@ -35,10 +35,23 @@ void PageOwners::set(OwnerOrder order) {
   // A checkpoint lists the extents before the owners, so it may lack a new one. The log that
   // follows it has that extent, and its orders.
   if (extent == nullptr) return;
-  std::atomic<Owner>& owner = extent->owners[order.page % extent_pages];
+  const std::size_t place = order.page % extent_pages;
+  const Owner present = extent->at(place);
   // Whoever found that nothing refers to the page may have looked before it was first written.
-  if (order.owner.kind() == Owner::Kind::nobody && owner.load().is_known()) return;
-  if (owner.exchange(order.owner) != order.owner) extent->changed_at = ++changes_;
+  if (order.owner.kind() == Owner::Kind::nobody && present.is_known()) return;
+  if (present == order.owner) return;
+  extent->kinds[place] = changing;
+  extent->values[place] = order.owner.value();
+  extent->kinds[place] = order.owner.kind();
+  extent->changed_at = ++changes_;
+}
+
+Owner PageOwners::owner_at(const SystemExtent& extent, std::size_t place) const {
+  const Owner::Kind kind = extent.kinds[place];
+  const Owner owner(kind, extent.values[place]);
+  if (kind != changing && kind == extent.kinds[place]) return owner;
+  const MutexLock lock(mutex_);
+  return extent.at(place);
 }
 
 void PageOwners::obey(const PageRedo& orders) try {
@@ -61,7 +74,7 @@ Owner PageOwners::owner_of(PageId page) const {
   // The catalogue's roots have even numbers, and the first leaf of each is the next page.
   if (page < system_pages) return {Owner::Kind::tree, page - page % 2};
   const SystemExtent* extent = system_extent(extent_of(page));
-  return extent != nullptr ? extent->owners[page % extent_pages].load() : Owner();
+  return extent != nullptr ? owner_at(*extent, page % extent_pages) : Owner();
 }
 
 PageOwners::Changes PageOwners::changes_after(std::uint64_t through) const {
@@ -74,7 +87,9 @@ PageOwners::Changes PageOwners::changes_after(std::uint64_t through) const {
   lock.unlock();  // Commits would wait for the copying.
   std::ranges::sort(changed, {}, &SystemExtent::index);
   for (const SystemExtent* extent : changed) {
-    std::vector<Owner> owners(extent->owners.begin(), extent->owners.end());
+    std::vector<Owner> owners(extent_pages);
+    for (std::size_t place = 0; place < extent_pages; ++place)
+      owners[place] = owner_at(*extent, place);
     while (!owners.empty() && !owners.back().is_known()) owners.pop_back();
     changes.extents.push_back({extent->index, std::move(owners)});
   }

@@ -10,7 +10,8 @@
 namespace strake::storage {
 
 // Whose each page is: a file's, by its extent, or else that of the owner that an order has named.
-// See model/owner.hpp. Any thread may ask at any time, and takes no lock to do so.
+// See model/owner.hpp. Any thread may ask at any time, and waits only for an owner that is
+// changing just then.
 //
 // 1. It has a commit's orders before any state has that commit.
 // 2. Obeying the orders since any point once more changes nothing, so a checkpoint may be ahead of
@@ -46,13 +47,13 @@ class PageOwners {
   [[nodiscard]] Resource resolve(Owner owner, OwnerOfRecord owner_of_record) const {
     using enum Owner::Kind;
     if (owner.kind() == tree) return {Resource::Kind::tree, owner.value()};
-    if (owner.kind() == chunk && file_of(owner.page()) == chunk_file) {
-      owner = owner_of_record(owner.page());
-      if (owner.kind() == chunk) return {};
+    if (owner.is_chunk_or_list() && file_of(page_of(owner.object())) == chunk_file) {
+      owner = owner_of_record(page_of(owner.object()));
+      if (owner.is_chunk_or_list()) return {};
     }
     if (owner.kind() == upload) return {Resource::Kind::upload, owner.value()};
-    if (owner.kind() != chunk && owner.kind() != published) return {};
-    const auto file = file_of(owner.page());
+    if (!owner.is_chunk_or_list() && owner.kind() != published) return {};
+    const auto file = file_of(page_of(owner.object()));
     if (!file || is_system(*file)) return {};
     return {Resource::Kind::file, static_cast<std::uint64_t>(*file)};
   }
@@ -65,6 +66,7 @@ class PageOwners {
 
  private:
   static constexpr std::uint64_t no_file = ~std::uint64_t{0};
+  static constexpr Owner::Kind changing{0xff};
   static constexpr std::size_t block_extents = 4096;
   static constexpr std::size_t blocks = (std::uint64_t{1} << 32) / extent_pages / block_extents;
 
@@ -72,7 +74,12 @@ class PageOwners {
     ExtentIndex index = 0;
     std::uint32_t pages = 0;       // Handed out.
     std::uint64_t changed_at = 0;  // The count of changes, just after its last.
-    std::array<std::atomic<Owner>, extent_pages> owners{};
+    // A value changes only while its kind is `changing`, and then gets another kind than before.
+    std::array<std::atomic<Owner::Kind>, extent_pages> kinds{};
+    std::array<std::atomic<std::uint64_t>, extent_pages> values{};
+
+    // Only for whoever holds the mutex.
+    [[nodiscard]] Owner at(std::size_t place) const { return {kinds[place], values[place]}; }
   };
   struct Slot {
     std::atomic<std::uint64_t> file = no_file;
@@ -85,6 +92,7 @@ class PageOwners {
     return block != nullptr ? &(*block)[index % block_extents] : nullptr;
   }
   [[nodiscard]] SystemExtent* system_extent(ExtentIndex index) const;
+  [[nodiscard]] Owner owner_at(const SystemExtent& extent, std::size_t place) const;
   void set(OwnerOrder order) STRAKE_REQUIRES(mutex_);
 
   std::array<std::atomic<Block*>, blocks> blocks_{};
