@@ -75,10 +75,11 @@ TEST_F(WaitingNotices, LoseTheirRedoOnceTheStoreMayHaveFreedIt) {
   Store& store = server.store();
   const CommitNumber commit = store.newest().commit();
   ASSERT_TRUE(scheduler.wait_until([&] { return store.folded_through() >= commit; }, 1h));
+  b.write({p}, "redo");
+  ASSERT_EQ(store.newest().commit(), commit + 1);
   coherence::ChangeQueue queue;
-  for (const CommitNumber each : {commit, commit + 1}) {
-    queue.add(0, each, ObjectSet(1), bytes_of("redo"));
-  }
+  constexpr RedoPlace object{16, 4};  // It follows the headers of its page and its record.
+  for (const CommitNumber each : {commit, commit + 1}) queue.add(0, each, ObjectSet(1), object);
   const std::array<PageId, 1> with_redo{0};
   coherence::RedoWish wish(store, with_redo, nullptr);
   const auto changes = queue.send_through(commit + 1, wish);

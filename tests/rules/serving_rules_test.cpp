@@ -233,6 +233,18 @@ TEST_F(N6, AnOldVersionStaysPrivateToItsView) {
   EXPECT_EQ(a.read(q), "1");
 }
 
+TEST_F(N6, APageIsNotTrackedWhileAChangeToItIsBeingForced) {
+  RawClient reader(world, "reader");
+  stall_disk();
+  auto write = b.start_write(p, "1");
+  pass(moment);
+  EXPECT_EQ(track(reader, p), Standing::untracked);
+  EXPECT_EQ(track(reader, q), Standing::unretained);
+  resume_disk();
+  write.get();
+  EXPECT_EQ(track(reader, p), Standing::unretained);
+}
+
 TEST_F(N6, AGuessIsTrackedButNeverRetained) {
   RawClient guesser(world, "guesser");
   const protocol::Pages reply =

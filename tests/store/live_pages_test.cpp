@@ -175,18 +175,20 @@ TEST(LivePages, AStalledReaderKeepsWhatItBorrowedAndHoldsUpCommitsBeforeMemoryRu
     rig.idle();
     return admission;
   };
-  rig.commit(Rig::put(object_id(1, 0), "borrowed"));
+  const Rig::Transaction borrowed = Rig::put(object_id(1, 0), "borrowed");
+  const RedoPlace place{0, static_cast<std::uint32_t>(borrowed.parts[0].size())};
+  rig.commit(borrowed);
   const Snapshot state = rig.store->newest();
   std::optional<PageReader> stalled(std::in_place, *rig.store, state, /*bulk=*/false);
   const PageView page = stalled->find(1).value();
-  const Bytes redo = rig.store->logged_redo(1, state.commit());
+  const Bytes redo = rig.store->logged_redo(state.commit(), place);
   const std::vector redo_then(redo.begin(), redo.end());
-  ASSERT_FALSE(redo.empty());
+  ASSERT_TRUE(std::ranges::equal(redo, borrowed.parts[0].encoded().bytes()));
 
   int rounds = 0;
   while (rewrite(rounds) == Admission::granted) ASSERT_LT(++rounds * 6000, 6 << 20);
   EXPECT_GE(rig.store->folded_through(), state.commit());
-  EXPECT_TRUE(rig.store->logged_redo(1, state.commit()).empty());
+  EXPECT_TRUE(rig.store->logged_redo(state.commit(), place).empty());
   EXPECT_EQ(text_in(page, 0), "borrowed");
   EXPECT_TRUE(std::ranges::equal(redo, redo_then));
 

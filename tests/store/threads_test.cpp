@@ -101,8 +101,7 @@ void check_borrowed(Store& store, const Snapshot& state, CommitNumber back) {
   PageReader reader(store, state, false);
   const auto hot = reader.find(0);
   const auto cold = reader.find(page);
-  const Bytes redo = store.logged_redo(page, earlier);
-  const bool has_redo = !redo.empty() && earlier > store.folded_through();
+  const Bytes redo = store.logged_redo(earlier, {16, 8});  // The first object that it wrote.
   std::this_thread::yield();
   for (CommitNumber commit = now; hot && commit + numbered_objects > now; --commit) {
     ASSERT_EQ(number_in(*hot, commit % numbered_objects), commit);
@@ -113,8 +112,8 @@ void check_borrowed(Store& store, const Snapshot& state, CommitNumber back) {
   if (cold) {
     ASSERT_EQ(number_in(*cold, earlier % numbered_objects), earlier);
   }
-  if (has_redo) {
-    ASSERT_EQ(load<CommitNumber>(redo.data() + 8), earlier);
+  if (!redo.empty()) {
+    ASSERT_EQ(load<CommitNumber>(redo.data()), earlier);
   }
   if (const auto changed = store.changed_since(0, now - 2, state)) {
     ASSERT_TRUE(changed->contains(now % numbered_objects) &&

@@ -19,11 +19,11 @@ struct Heading {
 
 }  // namespace
 
-// One change: its commit and its heading. Then a word for the whole pages, or else two for where
+// One change: its commit and its heading. Then a word for the whole pages, or else one for where
 // its redo is and one for each range.
 class ChangeQueue::Record {
  public:
-  static constexpr std::size_t redo_words = sizeof(Bytes) / sizeof(Word);
+  static constexpr std::size_t redo_words = sizeof(RedoPlace) / sizeof(Word);
 
   Record(std::span<const Word> words, std::size_t at)
       : commit_(words[at]),
@@ -32,9 +32,8 @@ class ChangeQueue::Record {
 
   [[nodiscard]] CommitNumber commit() const { return commit_; }
   [[nodiscard]] std::size_t words() const { return 2 + rest_.size(); }
-  // It may have been freed.
-  [[nodiscard]] Bytes redo() const {
-    return is_whole() ? Bytes() : std::bit_cast<Bytes>(std::array{rest_[0], rest_[1]});
+  [[nodiscard]] RedoPlace redo() const {
+    return is_whole() ? RedoPlace() : std::bit_cast<RedoPlace>(rest_[0]);
   }
 
   void add_objects_to(ObjectSet& objects) const {
@@ -58,13 +57,13 @@ class ChangeQueue::Record {
   std::span<const Word> rest_;
 };
 
-void ChangeQueue::add(PageId page, CommitNumber commit, const ObjectSet& objects, Bytes logged) {
+void ChangeQueue::add(PageId page, CommitNumber commit, const ObjectSet& objects,
+                      RedoPlace logged) {
   const ObjectSet::Ranges& ranges = objects.ranges();
   auto word = extend(2 + Record::redo_words + ranges.size()).begin();
   *word++ = commit;
   *word++ = std::bit_cast<Word>(Heading{page, static_cast<std::uint32_t>(ranges.size())});
-  for (const Word half : std::bit_cast<std::array<Word, Record::redo_words>>(logged))
-    *word++ = half;
+  *word++ = std::bit_cast<Word>(logged);
   for (const ObjectSet::Range range : ranges) *word++ = std::bit_cast<Word>(range);
 }
 
@@ -96,7 +95,7 @@ std::vector<protocol::Change> ChangeQueue::send_through(CommitNumber commit, Red
       change.page = page;
       change.commit = record.commit();
       record.add_objects_to(change.objects);
-      if (const Bytes redo = record.redo(); !redo.empty() && wish.takes(change, redo.size())) {
+      if (const Bytes redo = wish.take(change, record.redo()); !redo.empty()) {
         strake::warm(redo, 256);
         change.redo = Buffer::borrow(redo);
       }

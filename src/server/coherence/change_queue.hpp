@@ -13,8 +13,7 @@ namespace strake::coherence {
 // A commit may add to thousands of these queues, so each is one array of words. Not thread-safe.
 class ChangeQueue {
  public:
-  // `logged` is the change's redo, as Store::logged_redo() gave it.
-  void add(PageId page, CommitNumber commit, const ObjectSet& objects, Bytes logged);
+  void add(PageId page, CommitNumber commit, const ObjectSet& objects, RedoPlace logged);
   // Page `first + i` has changed entirely, for each bit `i` of `pages`. That counts as one change.
   void add_whole(PageId first, std::uint64_t pages, CommitNumber commit);
   // Any thread may call this at any time, to have the next addition meet no memory miss.

@@ -176,8 +176,9 @@ void CopyTable::track_in_run(Holder& holder, std::span<const Wish> wishes, Commi
   Run& run = run_in(shard, index);
   std::optional<Place> place;
   for (const Wish& wish : wishes) {
-    // N6: a later commit's notices may already have been posted.
+    // N6: a later commit's notices may already have been posted, even before it is indexed.
     if (store_.head(wish.page) > state) continue;
+    if (run.last_posted > state && (run.posted & bit(wish.page)) != 0) continue;
     if (run.churn.is_busy(bit(wish.page), now) && run.entries.size() > crowd) continue;
     if (!place) place = place_for(holder, index, run);
     if (!place) break;
@@ -386,6 +387,7 @@ void CopyTable::settle(std::span<const PageId> pages) {
     const Latched latched(shard.latch);
     Run& run = run_in(shard, index);
     run.contests.subtract(bits_of(some));
+    run.posted &= run.contests.above_zero();
     drop_if_unused(shard, run);
   });
 }
@@ -411,7 +413,7 @@ class CopyTable::Publication {
   }
 
   // Chooses the pages whose notices name objects.
-  void spend(CommitNumber commit, std::size_t& budget, OutdatedPages& outdated) {
+  void spend(Bytes last_part, std::size_t& budget, OutdatedPages& outdated) {
     if (budget > 0) count_holders();
     for (const PageRedo& redo : redos_) {
       if (budget == 0) return probe<"notices posted by the run">();
@@ -419,7 +421,10 @@ class CopyTable::Publication {
       Mailbox::Notice& notice = notices_[redo.page % run_pages];
       const std::size_t holders = notice.holders;
       if (holders == 0) continue;
-      notice.logged = table_.store_.logged_redo(redo.page, commit);
+      if (!last_part.empty()) {
+        notice.logged = {static_cast<std::uint32_t>(redo.records.data() - last_part.data()),
+                         static_cast<std::uint32_t>(redo.records.size())};
+      }
       outdated.push_back({redo.page, holders});
       steps_taken += holders;
       budget -=
@@ -528,7 +533,8 @@ class CopyTable::Publication {
 };
 
 CopyTable::OutdatedPages CopyTable::publish(std::span<const PageRedo> redos, CommitNumber commit,
-                                            SessionId writer, std::size_t& budget, Time now) {
+                                            SessionId writer, std::size_t& budget, Time now,
+                                            Bytes last_part) {
   OutdatedPages outdated;
   for_each_run(redos, warm_first_entries, [&](RunIndex index, std::span<const PageRedo> some) {
     Shard& shard = shard_of(index);
@@ -539,12 +545,14 @@ CopyTable::OutdatedPages CopyTable::publish(std::span<const PageRedo> redos, Com
     }
     run.writer = writer;
     run.written = now;
+    run.last_posted = commit;
+    for (const PageRedo& redo : some) run.posted |= bit(redo.page);
     const auto may_be_cached = [&](const PageRedo& redo) {
       return (run.ever_cached & bit(redo.page)) != 0;
     };
     if (std::ranges::none_of(some, may_be_cached)) return;
     Publication publication(*this, run, some, writer);
-    publication.spend(commit, budget, outdated);
+    publication.spend(last_part, budget, outdated);
     publication.post(commit);
   });
   return outdated;

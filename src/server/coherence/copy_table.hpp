@@ -105,8 +105,11 @@ class CopyTable {
   // Posts notices to every other session that holds what has changed of those pages, which ascend
   // and are contested, and deducts them from `budget`. Once that is spent it takes only a step for
   // each run and holder: the notices name no objects, so the copies are tracked no more.
+  // The commit need not be forced yet. If `redos` lie in its `last_part`, as that is logged, the
+  // notices can bring their redo.
   [[nodiscard]] OutdatedPages publish(std::span<const PageRedo> redos, CommitNumber commit,
-                                      SessionId writer, std::size_t& budget, Time now);
+                                      SessionId writer, std::size_t& budget, Time now,
+                                      Bytes last_part = {});
 
   [[nodiscard]] std::size_t size() const { return size_; }
   // What narrow copies take, in ranges of objects.
@@ -154,6 +157,9 @@ class CopyTable {
     std::uint64_t ever_cached = 0;    // Since a commit last found that nobody had the page.
     SessionId writer = 0;             // Who last committed to any of its pages, and when.
     Time written;
+    // The last commit that was posted here, and the pages of posted ones that are still contested.
+    CommitNumber last_posted = 0;
+    std::uint64_t posted = 0;
     Churn churn;  // Of the nodes of trees, as one session after another writes them.
 
     [[nodiscard]] bool unused() const { return entries.empty() && contests.above_zero() == 0; }

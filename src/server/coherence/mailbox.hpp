@@ -73,7 +73,7 @@ class Mailbox {
   struct Notice {
     const PageRedo* redo = nullptr;
     std::size_t holders = 0;
-    Bytes logged;  // As Store::logged_redo() gives it.
+    RedoPlace logged;
   };
   struct Outlook {
     bool closed = false;

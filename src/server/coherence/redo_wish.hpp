@@ -17,22 +17,21 @@ class RedoWish {
   RedoWish() = default;
   // Those in these neighbourhoods do. `gathering` is null unless the message answers a fetch.
   RedoWish(const Store& store, std::span<const PageId> neighbourhoods, const Gathering* gathering)
-      : neighbourhoods_(neighbourhoods), gathering_(gathering) {
-    if (neighbourhoods.empty()) return;
-    guard_.emplace(store);
-    folded_through_ = store.folded_through();
+      : store_(&store), neighbourhoods_(neighbourhoods), gathering_(gathering) {
+    if (!neighbourhoods.empty()) guard_.emplace(store);
   }
 
-  // Says whether the notice is to carry redo of `size` bytes, and counts them if so.
-  [[nodiscard]] bool takes(const protocol::Change& change, std::size_t size) {
+  // The redo that the notice of a visible commit is to carry, if any.
+  [[nodiscard]] Bytes take(const protocol::Change& change, RedoPlace place) {
     const PageId first = change.page - (change.page % limits::neighbourhood_pages);
-    if (size > room_ || change.commit <= folded_through_ ||
+    if (place.size == 0 || place.size > room_ ||
         std::ranges::find(neighbourhoods_, first) == neighbourhoods_.end() ||
         (gathering_ != nullptr && !is_of_use_beside(*gathering_, change))) {
-      return false;
+      return {};
     }
-    room_ -= size;
-    return true;
+    const Bytes redo = store_->logged_redo(change.commit, place);
+    room_ -= redo.size();
+    return redo;
   }
 
  private:
@@ -52,10 +51,10 @@ class RedoWish {
            std::ranges::none_of(gathering.fetch.pages, brings_it);
   }
 
+  const Store* store_ = nullptr;
   std::span<const PageId> neighbourhoods_;
   const Gathering* gathering_ = nullptr;
   std::optional<Guard> guard_;
-  CommitNumber folded_through_ = 0;
   std::size_t room_ = 128 * limits::kib;  // Redo delays the pages that the client is waiting for.
 };
 

@@ -39,6 +39,7 @@ class Service::State {
   [[nodiscard]] CoreGate& gate() { return gate_; }
   [[nodiscard]] core::CatalogueNames& names() const { return core_.names(); }
 
+  void post_notices_ahead() { core_.notifier().post_ahead(dependencies_.host.now()); }
   // N1: this comes before the core makes the state visible.
   void post_notices(const Snapshot& durable) {
     core_.notifier().post_through(durable.commit(), dependencies_.host.now());
@@ -119,7 +120,7 @@ void Service::on_message(Session& session, protocol::ClientMessage message) {
         &session);
   }
   session.respond();
-  if (!for_core) state_->gate().help();
+  for_core ? state_->post_notices_ahead() : state_->gate().help();
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): a session is opaque to the host.

@@ -82,6 +82,12 @@ struct RevisionList {
 // Counts the appends since the store was opened, from 1.
 using LogPosition = std::uint64_t;
 
+// Where one page's records lie in the last part of their commit. A size of zero stands for nowhere.
+struct RedoPlace {
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+};
+
 struct Forced {
   LogPosition through = 0;
   Snapshot state;  // Holds exactly the commits up to `through`.
@@ -270,9 +276,9 @@ class Store {
   // Starts bringing the pages into the processor's cache, so that their memory misses overlap.
   void warm(std::span<const PageId> pages) const;
   [[nodiscard]] ReadGuard guard() const;
-  // What an indexed commit logged for the page, in the store's memory. Empty once it is folded. The
-  // bytes may be used under any guard that has found folded_through() to be before `commit`.
-  [[nodiscard]] Bytes logged_redo(PageId page, CommitNumber commit) const;
+  // Some of what an indexed commit logged, in the store's memory. Empty unless the commit is recent
+  // and unfolded. The caller holds a guard, for as long as it uses the bytes.
+  [[nodiscard]] Bytes logged_redo(CommitNumber commit, RedoPlace place) const;
   [[nodiscard]] CommitNumber folded_through() const;
   // The size of the page's image at its head: zero if it has no objects, and a little too high if
   // it is not cached. Nothing if that takes building it, or it is damaged or set aside. No I/O.

@@ -40,8 +40,10 @@ void Store::warm(std::span<const PageId> pages) const { state_->contents.index.w
 
 ReadGuard Store::guard() const { return ReadGuard(state_->contents.reclaimer); }
 
-Bytes Store::logged_redo(PageId page, CommitNumber commit) const {
-  return state_->contents.index.logged_redo(page, commit);
+Bytes Store::logged_redo(CommitNumber commit, RedoPlace place) const {
+  if (commit <= folded_through()) return {};
+  const std::byte* part = state_->contents.recent_redo.find(commit);
+  return part != nullptr ? Bytes(part + place.offset, place.size) : Bytes();
 }
 
 CommitNumber Store::folded_through() const { return state_->contents.backlog.cleaned_commit(); }

@@ -368,15 +368,6 @@ std::optional<ObjectSet> PageIndex::changed_between(PageId id, CommitNumber afte
   return chain != nullptr ? chain->changed_between(after, through) : std::nullopt;
 }
 
-Bytes PageIndex::logged_redo(PageId id, CommitNumber commit) {
-  Shard& shard = shard_of(id);
-  const MutexLock lock(shard.mutex);
-  Chain* chain = find_in(shard.chains, id);
-  if (chain == nullptr || commit <= chain->base().commit) return {};
-  const Version* version = chain->exactly(commit);
-  return version != nullptr ? version->change.redo.bytes() : Bytes();
-}
-
 // Most changes have been folded along with an earlier one, so this runs far more often than a fold.
 std::vector<PageId> PageIndex::unfolded_among(std::span<const PageChange> changes) {
   std::vector<PageId> pages;

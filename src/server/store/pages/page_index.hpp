@@ -46,8 +46,6 @@ class PageIndex {
   // As in Chain.
   [[nodiscard]] std::optional<ObjectSet> changed_between(PageId id, CommitNumber after,
                                                          CommitNumber through);
-  // As in Store.
-  [[nodiscard]] Bytes logged_redo(PageId id, CommitNumber commit);
   // The pages that have any of these changes unfolded, ascending.
   [[nodiscard]] std::vector<PageId> unfolded_among(std::span<const PageChange> changes);
   [[nodiscard]] ImageAddress base_address(PageId id);

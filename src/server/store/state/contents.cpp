@@ -23,6 +23,7 @@ Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
               [this](PageId page) { return ledger.file_of(page); }),
       ledger(disk, root.identity.salt),
       backlog(root.replay, reclaimer),
+      recent_redo(options.memory_bytes),
       page_limit(index, builder, options.importing),
       small_commit_bytes_(
           std::min<std::uint64_t>(limits::small_commit, options.memory_bytes / 128)),
@@ -66,6 +67,7 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
   if ((!serving || !admitted) && number <= last_commit_) return;
   if (number != last_commit_ + 1) throw Malformed("a commit is missing before this one");
   last_commit_ = number;
+  recent_redo.add(number, parts.back().logged.data());
 
   std::uint64_t leading = 0;
   for (std::size_t i = 0; i + 1 < parts.size(); ++i) {

@@ -5,6 +5,7 @@
 #include "store/state/backlog.hpp"
 #include "store/state/indexer.hpp"
 #include "store/state/ledger.hpp"
+#include "store/state/recent_redo.hpp"
 #include "store/state/root.hpp"
 
 namespace strake::storage {
@@ -48,6 +49,7 @@ class Contents {
   PageBuilder builder;
   Ledger ledger;
   Backlog backlog;
+  RecentRedo recent_redo;
   PageLimit page_limit;
   // The leading parts of small commits, from when they are admitted until they join the backlog.
   std::atomic<std::uint64_t> small_leading_bytes = 0;
