@@ -140,8 +140,9 @@ TlsContext TlsContext::client() {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, TlsSession::read_ahead);
-  // Idle connections hold no buffers, and busy ones reuse memory that is in the CPU's cache.
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  // A connection keeps its two buffers. They are too large for an allocator's fast path, and
+  // SSL_MODE_RELEASE_BUFFERS would free them after every message.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   // The handshake still proves that the server holds the certificate's key.
   SSL_CTX_set_cert_verify_callback(
       context, [](X509_STORE_CTX* /*chain*/, void* /*unused*/) { return 1; }, nullptr);
