@@ -100,7 +100,7 @@ void Editor::for_each_spot(const Tree& tree, std::span<const Item> items, bool p
 
 std::optional<Key> Editor::insert_all(const Tree& tree, std::vector<Item> items) {
   if (items.empty()) return std::nullopt;
-  std::ranges::sort(items, {}, &Item::key);
+  sort_by_key(items);
   const auto twice = std::ranges::adjacent_find(items, {}, &Item::key);
   if (twice != items.end()) return twice->key;
   std::optional<Key> taken;

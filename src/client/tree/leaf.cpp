@@ -1,6 +1,7 @@
 #include "tree/leaf.hpp"
 
 #include <boost/container/small_vector.hpp>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <strake/errors.hpp>
 #include <strake/text.hpp>
 
@@ -32,6 +33,33 @@ void collect_items(Bytes rest, const Bounds& bounds, std::vector<Item>& items) {
 
 std::size_t Item::footprint() const {
   return Page::footprint(sizeof value + sizeof(KeyLength) + key.size());
+}
+
+// Comparing keys takes a call and two memory accesses, so this sorts by eight bytes of each, from
+// where they first differ, and compares only the keys that tie there.
+void sort_by_key(std::span<Item> items) {
+  if (std::ranges::is_sorted(items, {}, &Item::key)) return;
+  Key prefix = items.front().key;
+  for (const Item& item : items) {
+    prefix = prefix.substr(0, std::ranges::mismatch(prefix, item.key).in1 - prefix.begin());
+  }
+  struct Headed {
+    std::uint64_t head = 0;
+    std::size_t index = 0;
+  };
+  std::vector<Headed> order;
+  order.reserve(items.size());
+  for (const Item& item : items) order.push_back({head_of(item.key, prefix.size()), order.size()});
+  boost::sort::pdqsort_branchless(order.begin(), order.end(),
+                                  [](Headed a, Headed b) { return a.head < b.head; });
+  const std::vector<Item> unsorted(items.begin(), items.end());
+  std::size_t tied_from = 0;
+  for (std::size_t i = 0; i < order.size(); ++i) {
+    items[i] = unsorted[order[i].index];
+    if (i + 1 < order.size() && order[i + 1].head == order[i].head) continue;
+    if (i > tied_from) std::ranges::sort(items.first(i + 1).subspan(tied_from), {}, &Item::key);
+    tied_from = i + 1;
+  }
 }
 
 std::optional<Leaf> Leaf::parse(PageId page, const std::optional<Object>& header) {
@@ -88,6 +116,12 @@ Contents::Contents(Buffer items, const Bounds& bounds) : excerpt_(std::move(item
   collect_items(excerpt_.bytes(), bounds, items_);
 }
 
+std::size_t Contents::footprint() const {
+  std::size_t bytes = 0;
+  for (const Item& item : items_) bytes += item.footprint();
+  return bytes;
+}
+
 std::span<const Item> Contents::take(Order order, std::size_t least) {
   const bool ascending = order == Order::ascending;
   const std::span rest = std::span(items_).subspan(ascending ? taken_ : 0, items_.size() - taken_);
@@ -96,7 +130,7 @@ std::span<const Item> Contents::take(Order order, std::size_t least) {
   if (count < rest.size()) {
     std::ranges::nth_element(rest, ascending ? some.end() : some.begin(), {}, &Item::key);
   }
-  std::ranges::sort(some, {}, &Item::key);
+  sort_by_key(some);
   taken_ += count;
   return some;
 }

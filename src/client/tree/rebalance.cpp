@@ -47,7 +47,7 @@ class Round {
   void perform(RebalanceTask task) {
     const auto [leaf, page] = Tree(view_, task.root).whole_leaf(task.key);
     Contents contents(view_, leaf, page);
-    const std::vector<Key> cuts = cuts_for(task, leaf, contents.sorted());
+    const std::vector<Key> cuts = cuts_for(task, leaf, contents);
     if (leaf.donor == 0) find_heirs(task.root, leaf, page);
     const bool may_merge = cuts.empty() && !task.is_new;
     if (leaf.donor == 0 && cuts.empty()) {
@@ -84,7 +84,9 @@ class Round {
 
  private:
   // Keys that are coming beyond the leaf go to a task of their own.
-  std::vector<Key> cuts_for(RebalanceTask& task, const Leaf& leaf, std::span<const Item> items) {
+  std::vector<Key> cuts_for(RebalanceTask& task, const Leaf& leaf, Contents& contents) {
+    if (task.coming.empty() && contents.footprint() <= limits::page) return {};
+    const std::span<const Item> items = contents.sorted();
     if (task.coming.empty()) return choose_cuts(items, task.key);
     const auto end = std::ranges::partition_point(
         task.coming, [&](const Item& item) { return leaf.bounds.covers(item.key); });
@@ -104,7 +106,7 @@ class Round {
     if (leaf.bounds.high.empty()) return;
     std::vector<Item> strays;
     collect(page, {leaf.bounds.high, {}}, strays);
-    std::ranges::sort(strays, {}, &Item::key);
+    sort_by_key(strays);
     for (auto next = strays.begin(); next != strays.end();) {
       next_.push_back({.root = root, .key = std::string(next->key), .is_new = true});
       const Tree::WholeLeaf heir = Tree(view_, root).whole_leaf(next->key);

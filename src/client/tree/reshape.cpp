@@ -111,8 +111,11 @@ void move_items(const Tree& tree, PageId from, PageId to, std::span<const Item> 
   moves.reserve(items.size());
   for (const Item& item : items)
     moves.emplace_back(Bucket::serial_for(tree.root(), item.key), item.key);
-  // Locks are cheapest to take together, and in order.
-  std::ranges::sort(moves, {}, &std::pair<Serial, Key>::first);
+  // Locks are cheapest to take together, and in order, which is how a page gives its items.
+  if (constexpr auto serial = &std::pair<Serial, Key>::first;
+      !std::ranges::is_sorted(moves, {}, serial)) {
+    std::ranges::sort(moves, {}, serial);
+  }
   std::vector<ObjectId> ids;
   ids.reserve(2 * moves.size());
   for (const PageId page : {from, to}) {

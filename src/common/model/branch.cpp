@@ -13,13 +13,6 @@ constexpr std::uint8_t format = 1;
 constexpr std::size_t head_size = sizeof(std::uint64_t);
 constexpr std::size_t fixed_per_child = head_size + sizeof(PageId) + sizeof(std::uint32_t);
 
-// Orders keys as they are ordered themselves, but for ties.
-std::uint64_t head_of(Key key, std::size_t prefix) {
-  std::array<unsigned char, head_size> head{};
-  if (prefix < key.size()) std::ranges::copy(key.substr(prefix, head_size), head.begin());
-  return boost::endian::load_big_u64(head.data());
-}
-
 std::size_t shared_prefix(std::span<const Branch::Child> children) {
   if (children.size() < 2) return 0;
   const Key first = children[1].low;
@@ -39,6 +32,15 @@ Branch initial_root(PageId root) {
 }
 
 }  // namespace
+
+std::uint64_t head_of(Key key, std::size_t prefix) {
+  if (prefix + head_size <= key.size()) {
+    return boost::endian::big_to_native(load<std::uint64_t>(bytes_of(key).data() + prefix));
+  }
+  std::array<unsigned char, head_size> head{};
+  if (prefix < key.size()) std::ranges::copy(key.substr(prefix), head.begin());
+  return boost::endian::load_big_u64(head.data());
+}
 
 void damaged(std::string_view what_was_seen) {
   throw Corrupt("a node of an index is damaged, or is in a newer format than this library reads: " +

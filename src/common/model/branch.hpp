@@ -24,6 +24,9 @@ inline constexpr unsigned most_levels = 32;
 
 [[noreturn]] void damaged(std::string_view what_was_seen);  // Throws Corrupt.
 
+// The eight bytes of a key after a prefix. They order keys that share the prefix, but for ties.
+[[nodiscard]] std::uint64_t head_of(Key key, std::size_t prefix);
+
 // A node's children, searched as they lie.
 //
 //   u8 format, u8 level (1 above leaves), u8 whether it is the root, u8 zero
