@@ -15,7 +15,7 @@ namespace {
 using client::Work;
 
 constexpr std::size_t tasks_per_commit = 64;
-constexpr std::ptrdiff_t many_tasks = 8;
+constexpr std::size_t many_tasks = 8;
 // Enough for another import to write its keys and commit.
 constexpr Duration longest_splitting_ahead = std::chrono::milliseconds(500);
 constexpr std::uint32_t retries_for_most_patience = 20;
@@ -30,22 +30,28 @@ class Round {
   explicit Round(client::Client& client)
       : view_(client), update_(client, {.label = "index upkeep", .yields = true}) {}
 
-  // Many leaves that have just been split off take two round trips in all, rather than each.
+  // Many leaves are read in one round trip, and those that are to change are locked in another.
   void prepare(std::span<const RebalanceTask> tasks) {
-    if (std::ranges::count_if(tasks, &RebalanceTask::is_new) < many_tasks) return;
-    std::vector<ObjectId> headers;
+    if (tasks.size() < many_tasks) return;
+    std::vector<PageId> leaves;
     for (const RebalanceTask& task : tasks) {
-      const auto leaf = Tree(view_, task.root).likely_leaf(task.key);
-      if (leaf && task.is_new) headers.push_back(object_id(*leaf, header_serial));
+      if (const auto leaf = Tree(view_, task.root).likely_leaf(task.key)) leaves.push_back(*leaf);
     }
-    view_.prefetch(headers);
-    std::erase_if(headers, [&](ObjectId header) { return donor_in(view_.find(header)) == 0; });
+    std::ranges::sort(leaves);
+    leaves.erase(std::ranges::unique(leaves).begin(), leaves.end());
+    std::vector<ObjectId> headers;
+    for (auto leaf = leaves.begin(); Page & page : view_.read_pages(leaves, false)) {
+      if (donor_in(page.find(header_serial)) != 0 || page.size() > limits::page) {
+        headers.push_back(object_id(*leaf, header_serial));
+      }
+      read_.emplace(*leaf++, std::move(page));
+    }
     update_.prefetch(headers);
     for (const ObjectId header : headers) std::ignore = update_.find(header);
   }
 
   void perform(RebalanceTask task) {
-    const auto [leaf, page] = Tree(view_, task.root).whole_leaf(task.key);
+    const auto [leaf, page] = Tree(view_, task.root).whole_leaf(task.key, &read_);
     Contents contents(view_, leaf, page);
     const std::vector<Key> cuts = cuts_for(task, leaf, contents);
     if (leaf.donor == 0) find_heirs(task.root, leaf, page);
@@ -136,6 +142,7 @@ class Round {
 
   Work view_;
   Work update_;
+  Tree::Pages read_;  // By the view, ahead of their tasks.
   std::optional<Spared> set_aside_;
   bool changed_ = false;
   std::size_t merges_ = 0;
