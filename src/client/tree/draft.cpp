@@ -1,32 +1,38 @@
 #include "tree/draft.hpp"
 
 namespace strake::tree {
+namespace {
+
+std::size_t logged_size_of(Key key) {
+  return client::WriteSet::record_overhead + sizeof(Value) + sizeof(KeyLength) + key.size();
+}
+
+}  // namespace
 
 std::optional<Value> Draft::find(PageId root, Key key) const {
   const auto* keys = find_in(trees_, root);
   if (keys == nullptr || keys->empty() || key > keys->rbegin()->first) return std::nullopt;
   const auto found = keys->find(key);
-  return found != keys->end() ? std::optional(found->second) : std::nullopt;
+  return found != keys->end() ? std::optional(found->second.first) : std::nullopt;
 }
 
-void Draft::set(const Tree& tree, Key key, std::optional<Value> value) {
+void Draft::add(const Tree& tree, Item item, Home home) {
+  tree.work().set_aside(logged_size_of(item.key));
   Keys& keys = trees_[tree.root()];
-  // Many keys come in order, and are placed in order.
-  auto entry = keys.end();
-  if (!keys.empty() && key <= keys.rbegin()->first) {
-    entry = key <= keys.begin()->first ? keys.begin() : keys.lower_bound(key);
-  }
-  const bool has_it = entry != keys.end() && entry->first == key;
-  const std::size_t bytes =
-      client::WriteSet::record_overhead + sizeof(Value) + sizeof(KeyLength) + key.size();
-  if (!has_it && value) {
-    tree.work().set_aside(bytes);
-    undo_.push_back({tree.root(), keys.emplace_hint(entry, key, *value)->first});
-    count_in(key);
-  } else if (has_it && value) {
-    undo_.push_back({tree.root(), entry->first, std::exchange(entry->second, *value)});
-  } else if (has_it) {
-    tree.work().give_back(bytes);
+  // Many keys come in order.
+  undo_.push_back(
+      {tree.root(), keys.emplace_hint(keys.end(), item.key, std::pair(item.value, home))->first});
+  count_in(item.key);
+}
+
+void Draft::change(const Tree& tree, Key key, std::optional<Value> value) {
+  Keys& keys = trees_.at(tree.root());
+  // Keys are placed in order.
+  const auto entry = keys.begin()->first == key ? keys.begin() : keys.find(key);
+  if (value) {
+    undo_.push_back({tree.root(), entry->first, std::exchange(entry->second.first, *value)});
+  } else {
+    tree.work().give_back(logged_size_of(key));
     undo_.push_back({.root = tree.root(), .removed = extract(keys, entry)});
   }
 }
@@ -42,15 +48,17 @@ Draft::Keys::node_type Draft::extract(Keys& keys, Keys::iterator entry) {
   return keys.extract(entry);
 }
 
-std::vector<Item> Draft::items(PageId root, const Bounds& bounds) const {
-  std::vector<Item> items;
+Draft::Listing Draft::list(PageId root, const Bounds& bounds) const {
+  Listing listing;
   const auto* keys = find_in(trees_, root);
-  if (keys == nullptr) return items;
+  if (keys == nullptr) return listing;
   for (auto next = keys->lower_bound(bounds.low); next != keys->end() && bounds.covers(next->first);
        ++next) {
-    items.push_back({next->first, next->second});
+    const auto& [value, home] = next->second;
+    listing.items.push_back({next->first, value});
+    listing.homes.push_back(home);
   }
-  return items;
+  return listing;
 }
 
 std::vector<PageId> Draft::roots() const {
@@ -68,7 +76,7 @@ void Draft::roll_back(std::size_t mark) {
     if (removed) {
       count_in(keys.insert(std::move(removed)).position->first);
     } else if (earlier) {
-      keys.find(key)->second = *earlier;
+      keys.find(key)->second.first = *earlier;
     } else {
       std::ignore = extract(keys, keys.find(key));
     }

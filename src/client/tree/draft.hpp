@@ -5,15 +5,28 @@
 
 namespace strake::tree {
 
+// Where a key was found absent, as in Tree::Spot.
+struct Home {
+  ObjectId bucket{};
+  bool draining = false;
+};
+
 // The keys that an update has added, and has yet to write into leaves. It has locked the absence of
 // each, and set aside what writing it will count against its limit.
 class Draft {
  public:
+  // In order. Each key points into the draft until it is removed and the marks are forgotten.
+  struct Listing {
+    std::vector<Item> items;
+    std::vector<Home> homes;  // One for each item.
+  };
+
   [[nodiscard]] std::optional<Value> find(PageId root, Key key) const;
-  // With no value, removes the key. Call Work::intend_to_write() first. Throws LimitExceeded.
-  void set(const Tree& tree, Key key, std::optional<Value> value);
-  // In order. Each points into the draft until its key is removed and the marks are forgotten.
-  [[nodiscard]] std::vector<Item> items(PageId root, const Bounds& bounds) const;
+  // The key is not in the draft. Call Work::intend_to_write() first. Throws LimitExceeded.
+  void add(const Tree& tree, Item item, Home home);
+  // The key is in the draft. With no value, it is removed.
+  void change(const Tree& tree, Key key, std::optional<Value> value);
+  [[nodiscard]] Listing list(PageId root, const Bounds& bounds) const;
   [[nodiscard]] std::vector<PageId> roots() const;
   [[nodiscard]] std::size_t count() const { return count_; }
   [[nodiscard]] std::size_t key_bytes() const { return key_bytes_; }
@@ -24,7 +37,7 @@ class Draft {
   void forget_marks() { undo_.clear(); }
 
  private:
-  using Keys = std::map<std::string, Value, std::less<>>;
+  using Keys = std::map<std::string, std::pair<Value, Home>, std::less<>>;
   struct Undo {
     PageId root = 0;
     Key key;  // Points into its node, which is in the draft or in a later Undo.

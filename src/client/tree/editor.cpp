@@ -60,7 +60,9 @@ Tree Editor::create(client::Work& work, std::optional<PageId> at) {
 
 void Editor::destroy(const Tree& tree) {
   tree.destroy();
-  for (const Item& item : draft_.items(tree.root(), {})) draft_.set(tree, item.key, std::nullopt);
+  for (const Item& item : draft_.list(tree.root(), {}).items) {
+    draft_.change(tree, item.key, std::nullopt);
+  }
 }
 
 std::optional<Value> Editor::find(const Tree& tree, Key key) const {
@@ -119,7 +121,7 @@ std::optional<Key> Editor::insert_all(const Tree& tree, std::vector<Item> items)
 void Editor::assign(const Tree& tree, Key key, Value value) {
   if (draft_.find(tree.root(), key)) {
     tree.work().intend_to_write();
-    draft_.set(tree, key, value);
+    draft_.change(tree, key, value);
   } else if (const Tree::Spot spot = tree.locate(key); spot.value) {
     spot.bucket.save(tree.work(), key, value);
   } else {
@@ -131,7 +133,7 @@ void Editor::assign(const Tree& tree, Key key, Value value) {
 std::optional<Value> Editor::erase(const Tree& tree, Key key) {
   if (const auto drafted = draft_.find(tree.root(), key)) {
     tree.work().intend_to_write();
-    draft_.set(tree, key, std::nullopt);
+    draft_.change(tree, key, std::nullopt);
     return drafted;
   }
   const Tree::Spot spot = tree.locate(key);
@@ -152,7 +154,7 @@ std::vector<RebalanceTask> Editor::tasks() const {
 
 void Editor::add(const Tree& tree, const Tree::Spot& spot, Item item) {
   if (spot.pinned) return put(tree, spot, item);
-  draft_.set(tree, item.key, item.value);
+  draft_.add(tree, item, {spot.bucket.id(), spot.draining});
   drafts_ = drafts_ && draft_.count() <= most_drafted && draft_.key_bytes() <= most_drafted_bytes;
   if (!drafts_) place(tree.work());
 }
@@ -162,18 +164,31 @@ void Editor::place(client::Work& work) {
 }
 
 void Editor::place(const Tree& tree, const Bounds& bounds) {
-  const std::vector<Item> items = draft_.items(tree.root(), bounds);
+  const auto [items, homes] = draft_.list(tree.root(), bounds);
   const bool room_made = !reshaped_.contains(tree.root()) && make_room(tree, items);
-  ++upheavals_;
-  for_each_spot(tree, items, /*pinned=*/true, [&](const Item& item, const Tree::Spot& spot) {
+  const auto place_at = [&](const Item& item, const Tree::Spot& spot) {
     if (spot.value) {
       damaged(fmt::format("leaf {} of root {} has a key that was locked as absent",
                           page_of(spot.bucket.id()), tree.root()));
     }
-    draft_.set(tree, item.key, std::nullopt);  // First, or it would count twice against the limit.
+    draft_.change(tree, item.key, std::nullopt);  // First, or it would count twice in the limit.
     put(tree, spot, item, room_made);
     return true;
-  });
+  };
+  // A key goes where it was found absent, unless that leaf may have been split since.
+  std::vector<Item> displaced;
+  const std::uint64_t upheavals = ++upheavals_;
+  for (std::size_t i = 0; i < items.size(); ++i) {
+    const auto [id, draining] = homes[i];
+    std::optional<Object> stored;
+    if (room_made && upheavals == upheavals_ && tree.work().pin_and_find(id, stored)) {
+      const Bucket bucket(id, stored);
+      place_at(items[i], {bucket, bucket.find(items[i].key), draining});
+    } else {
+      displaced.push_back(items[i]);
+    }
+  }
+  for_each_spot(tree, displaced, /*pinned=*/true, place_at);
 }
 
 bool Editor::make_room(const Tree& tree, std::span<const Item> items) {

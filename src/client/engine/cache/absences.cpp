@@ -14,12 +14,19 @@ HeaderLock Absences::note(PageId leaf, PageId root, std::span<const tree::KeyPri
   return noted.header;
 }
 
+bool Absences::pin_unless_traded(PageId leaf) {
+  Leaf* noted = find_in(leaves_, leaf);
+  if (noted == nullptr || noted->was_traded) return false;
+  noted->header = HeaderLock::pinned;
+  return true;
+}
+
 std::optional<protocol::Trade> Absences::trade(PageId leaf, std::size_t most) {
   if (!allowed_) return std::nullopt;
   Leaf& noted = leaves_[leaf];
   if (noted.header == HeaderLock::pinned || noted.keys.size() > most) return std::nullopt;
   protocol::Trade trade{leaf, noted.root, {noted.keys.begin(), noted.keys.end()}};
-  noted = {.header = HeaderLock::traded};
+  noted = {.header = HeaderLock::traded, .was_traded = true};
   return trade;
 }
 

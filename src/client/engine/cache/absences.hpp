@@ -23,6 +23,8 @@ class Absences {
   void allow_trades() { allowed_ = true; }
   // With no keys, it pins the header.
   [[nodiscard]] HeaderLock note(PageId leaf, PageId root, std::span<const tree::KeyPrint> keys);
+  // Says whether it has pinned the header, which it does if that has been held since its first key.
+  [[nodiscard]] bool pin_unless_traded(PageId leaf);
   [[nodiscard]] bool has_any_in(PageId leaf) const { return leaves_.contains(leaf); }
   [[nodiscard]] bool is_pinned(PageId leaf) const {
     const Leaf* noted = find_in(leaves_, leaf);
@@ -35,6 +37,7 @@ class Absences {
   struct Leaf {
     PageId root = 0;
     HeaderLock header = HeaderLock::tradable;
+    bool was_traded = false;
     HashSet<tree::KeyPrint> keys;
   };
 

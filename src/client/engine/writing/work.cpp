@@ -242,6 +242,21 @@ HeaderLock Work::note_absences(PageId leaf, PageId root, std::span<const tree::K
   return footprint.absences.note(leaf, root, keys);
 }
 
+bool Work::pin_and_find(ObjectId bucket, std::optional<Object>& found) {
+  const Lock lock = participant_.lock();
+  std::ignore = writable();
+  Footprint& footprint = participant_.footprint();
+  const Footprint::Hold* hold = find_in(footprint.holds, page_of(bucket));
+  if (hold == nullptr || !hold->may_read(serial_of(bucket)) || !hold->part->image.whole() ||
+      !footprint.absences.pin_unless_traded(page_of(bucket))) {
+    return false;
+  }
+  hold->part->lent = true;
+  const WriteSet::Write* write = writes_.find(bucket);
+  found = write != nullptr ? lend(*write) : hold->part->image.find(serial_of(bucket));
+  return true;
+}
+
 bool Work::may_trade(PageId leaf) {
   const Lock lock = participant_.lock();
   const Footprint& footprint = participant_.footprint();

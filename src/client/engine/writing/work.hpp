@@ -58,6 +58,9 @@ class Work {
   // Call once a leaf's header and buckets have shown keys to be absent, as Absences::note() says.
   [[nodiscard]] HeaderLock note_absences(PageId leaf, PageId root,
                                          std::span<const tree::KeyPrint> keys);
+  // For a bucket that has shown a key to be absent: pins its leaf's header, and reads the bucket
+  // again. False if the header has ever been traded, or if the bucket would have to be fetched.
+  [[nodiscard]] bool pin_and_find(ObjectId bucket, std::optional<Object>& found);
   // For a leaf whose header it has locked: whether it would let a split have that.
   [[nodiscard]] bool may_trade(PageId leaf);
   void warm(PageId page) const { reader_.warm(page); }  // As in Reader.
