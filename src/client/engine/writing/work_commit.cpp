@@ -1,5 +1,6 @@
 // How a Work commits.
 #include <deque>
+#include <ranges>
 
 #include <fmt/format.h>
 #include <strake/errors.hpp>
@@ -57,7 +58,7 @@ void Work::send_parts(Lock& lock, std::span<const Redo> parts) {
 // Builds the pages as the commit will leave them, on a thread that would otherwise only wait.
 void Work::foresee(Lock& lock, Call& commit) {
   decltype(commit.foreseen) pages;
-  const auto changes = commit.parts.back().pages();
+  auto changes = std::views::join(std::views::transform(commit.parts, &Redo::pages));
   for (const PageRedo& redo : changes) {
     if (const auto* copy = client_.cache_.find(redo.page)) pages[redo.page].first = copy->image;
   }

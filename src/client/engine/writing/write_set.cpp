@@ -81,8 +81,12 @@ const WriteSet::Write* WriteSet::find(ObjectId id) const {
   }
   const PageWrites* page = find_in(pages_, page_of(id));
   if (page == nullptr) return nullptr;
-  const auto* entry = std::ranges::lower_bound(page->entries, serial_of(id), {}, &Entry::serial);
-  if (entry != page->entries.end() && entry->serial == serial_of(id)) return &writes_[entry->index];
+  const auto& entries = page->entries;
+  // Objects are often written in order.
+  if (!entries.empty() && serial_of(id) <= entries.back().serial) {
+    const auto* entry = std::ranges::lower_bound(entries, serial_of(id), {}, &Entry::serial);
+    if (entry->serial == serial_of(id)) return &writes_[entry->index];
+  }
   return page->is_private || page->cleared ? &absent : nullptr;
 }
 
@@ -144,12 +148,19 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
               footprint(earlier != nullptr && !earlier->adds ? earlier->object() : committed);
   }
   if (earlier != nullptr) {
-    undo_.back().earlier = std::exchange(writes_[earlier - writes_.data()], std::move(write));
+    Write& replaced = writes_[earlier - writes_.data()];
+    rewritten_.push_back(std::move(replaced));
+    replaced = std::move(write);
+    undo_.back().rewrote = true;
     return false;
   }
   if (writes_.size() == few_writes) writes_.reserve(16 * few_writes);
   const Entry entry{write.serial, static_cast<std::uint32_t>(writes_.size())};
   writes_.push_back(std::move(write));
+  if (entries.empty() || entries.back().serial < entry.serial) {
+    entries.push_back(entry);
+    return true;
+  }
   auto* const place = std::ranges::lower_bound(entries, entry.serial, {}, &Entry::serial);
   entries.replace(place, place, {&entry, 1});
   return true;
@@ -201,8 +212,9 @@ void WriteSet::roll_back(Mark mark) {
     auto* const entry = std::ranges::lower_bound(entries, serial_of(undo.id), {}, &Entry::serial);
     Write& write = writes_[entry->index];
     tell_baselines(undo.id, &write);
-    if (undo.earlier) {
-      write = std::move(*undo.earlier);
+    if (undo.rewrote) {
+      write = std::move(rewritten_.back());
+      rewritten_.pop_back();
     } else {
       check(&write == &writes_.back(), "first writes are undone in reverse order");
       writes_.pop_back();

@@ -80,7 +80,10 @@ class WriteSet {
   };
   [[nodiscard]] Mark mark() const { return {undo_.size(), exempt_, set_aside_}; }
   void roll_back(Mark mark);
-  void forget_marks() { undo_.clear(); }
+  void forget_marks() {
+    undo_.clear();
+    rewritten_.clear();
+  }
 
   [[nodiscard]] bool empty() const { return pages_.empty() && !reading_at_; }
   // Those that it has changed, ascending.
@@ -118,7 +121,7 @@ class WriteSet {
     std::size_t redo_bytes = 0;
     bool cleared = false;
     bool emptied = false;
-    std::optional<Write> earlier;
+    bool rewrote = false;  // The earlier write is then in `rewritten_`.
   };
 
   using Replaced = Replacements<std::optional<Write>>;  // Nothing for the committed version.
@@ -135,6 +138,7 @@ class WriteSet {
   Replaced replaced_;
   std::optional<Moment> reading_at_;  // What find() and overlay() answer for, if not now.
   std::vector<Undo> undo_;
+  std::vector<Write> rewritten_;
   std::size_t redo_bytes_ = 0;  // At most.
   std::size_t exempt_ = 0;
   std::size_t set_aside_ = 0;
