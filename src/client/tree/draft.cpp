@@ -22,7 +22,7 @@ void Draft::add(const Tree& tree, Item item, Home home) {
   // Many keys come in order.
   undo_.push_back(
       {tree.root(), keys.emplace_hint(keys.end(), item.key, std::pair(item.value, home))->first});
-  count_in(item.key);
+  ++count_;
 }
 
 void Draft::change(const Tree& tree, Key key, std::optional<Value> value) {
@@ -33,19 +33,9 @@ void Draft::change(const Tree& tree, Key key, std::optional<Value> value) {
     undo_.push_back({tree.root(), entry->first, std::exchange(entry->second.first, *value)});
   } else {
     tree.work().give_back(logged_size_of(key));
-    undo_.push_back({.root = tree.root(), .removed = extract(keys, entry)});
+    undo_.push_back({.root = tree.root(), .removed = keys.extract(entry)});
+    --count_;
   }
-}
-
-void Draft::count_in(Key key) {
-  ++count_;
-  key_bytes_ += key.size();
-}
-
-Draft::Keys::node_type Draft::extract(Keys& keys, Keys::iterator entry) {
-  --count_;
-  key_bytes_ -= entry->first.size();
-  return keys.extract(entry);
 }
 
 Draft::Listing Draft::list(PageId root, const Bounds& bounds) const {
@@ -74,11 +64,13 @@ void Draft::roll_back(std::size_t mark) {
     auto& [root, key, earlier, removed] = undo_.back();
     Keys& keys = trees_.at(root);
     if (removed) {
-      count_in(keys.insert(std::move(removed)).position->first);
+      keys.insert(std::move(removed));
+      ++count_;
     } else if (earlier) {
       keys.find(key)->second.first = *earlier;
     } else {
-      std::ignore = extract(keys, keys.find(key));
+      keys.erase(keys.find(key));
+      --count_;
     }
   }
 }

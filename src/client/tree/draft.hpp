@@ -29,7 +29,6 @@ class Draft {
   [[nodiscard]] Listing list(PageId root, const Bounds& bounds) const;
   [[nodiscard]] std::vector<PageId> roots() const;
   [[nodiscard]] std::size_t count() const { return count_; }
-  [[nodiscard]] std::size_t key_bytes() const { return key_bytes_; }
 
   // As for the transaction's writes, which must be rolled back with it.
   [[nodiscard]] std::size_t mark() const { return undo_.size(); }
@@ -45,13 +44,9 @@ class Draft {
     Keys::node_type removed;
   };
 
-  void count_in(Key key);
-  Keys::node_type extract(Keys& keys, Keys::iterator entry);
-
   std::map<PageId, Keys> trees_;
   std::vector<Undo> undo_;
   std::size_t count_ = 0;
-  std::size_t key_bytes_ = 0;
 };
 
 }  // namespace strake::tree

@@ -21,10 +21,9 @@ bool may_spill(std::size_t size, std::size_t own) {
   return size <= spilled_leaf || (own <= limits::page && size <= 2 * swollen_leaf);
 }
 
-// A key in the draft costs a lock, where one in a leaf of the transaction's own making does not.
-constexpr std::size_t most_drafted = 100'000;
-constexpr std::size_t most_drafted_bytes = 16 * limits::mib;
-static_assert(most_drafted < client::Absences::most_keys);
+// The drafted keys of a leaf that must be split for them are all traded, at a cost to the server.
+constexpr std::size_t most_crowded = 100'000;
+static_assert(most_crowded < client::Absences::most_in_a_leaf);
 
 // Everyone who adds to a full leaf could split it, and would if a slow reader prevented that.
 // The key's hash picks about one of them for each eighth by which it grows, or each page.
@@ -105,6 +104,12 @@ std::optional<Key> Editor::insert_all(const Tree& tree, std::vector<Item> items)
   sort_by_key(items);
   const auto twice = std::ranges::adjacent_find(items, {}, &Item::key);
   if (twice != items.end()) return twice->key;
+  // Leaves that are split before their keys are locked need no trades, however many keys there are.
+  if (drafts_ && footprint_of(items) > spilled_leaf && !reshaped_.contains(tree.root()) &&
+      !tree.work().has_made(tree.root())) {
+    std::ignore = make_room(tree, items);
+    turn_.reset();  // Others must not wait for it while the program runs.
+  }
   std::optional<Key> taken;
   for_each_spot(tree, items, /*pinned=*/false, [&](const Item& item, const Tree::Spot& spot) {
     if (spot.value || draft_.find(tree.root(), item.key)) {
@@ -155,12 +160,24 @@ std::vector<RebalanceTask> Editor::tasks() const {
 void Editor::add(const Tree& tree, const Tree::Spot& spot, Item item) {
   if (spot.pinned) return put(tree, spot, item);
   draft_.add(tree, item, {spot.bucket.id(), spot.draining});
-  drafts_ = drafts_ && draft_.count() <= most_drafted && draft_.key_bytes() <= most_drafted_bytes;
-  if (!drafts_) place(tree.work());
+  auto& [keys, bytes] = drafted_[page_of(spot.bucket.id())];
+  ++keys;
+  if ((bytes += item.footprint()) > spilled_leaf) crowded_ += std::exchange(keys, 0);
+  drafts_ = drafts_ && std::min(crowded_, draft_.count()) <= most_crowded;
+  if (!drafts_) place_all(tree.work());
+}
+
+void Editor::place_all(client::Work& work) {
+  for (const PageId root : draft_.roots()) place({work, root}, {});
 }
 
 void Editor::place(client::Work& work) {
-  for (const PageId root : draft_.roots()) place({work, root}, {});
+  place_all(work);
+  // Room may have been made for keys that were then undone.
+  for (const RebalanceTask& task : tasks_if_aborted_) {
+    const std::optional<PageId> leaf = Tree(work, task.root).likely_leaf(task.key);
+    if (leaf && !added_.contains(*leaf)) tasks_.try_emplace(*leaf, task);
+  }
 }
 
 void Editor::place(const Tree& tree, const Bounds& bounds) {

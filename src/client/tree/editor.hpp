@@ -49,6 +49,7 @@ class Editor {
   // Calls `each(Item, Spot)` for sorted items in turn, for as long as it returns true.
   template <class Each>
   void for_each_spot(const Tree& tree, std::span<const Item> items, bool pinned, Each each);
+  void place_all(client::Work& work);
   // The key is absent, at `spot`.
   void add(const Tree& tree, const Tree::Spot& spot, Item item);
   // Likewise, and the spot is pinned. With `room_made`, what others add does not make it split.
@@ -59,8 +60,15 @@ class Editor {
   // Locks the whole leaf, and moves all of its items.
   void split_now(const Tree& tree, Key key);
 
+  struct Drafted {
+    std::size_t keys = 0;  // That are not yet counted as crowded.
+    std::size_t bytes = 0;
+  };
+
   bool drafts_;
   Draft draft_;
+  HashMap<PageId, Drafted> drafted_;  // For each leaf.
+  std::size_t crowded_ = 0;           // Keys that were drafted for leaves which cannot take them.
   std::uint64_t upheavals_ = 0;  // Each outdates the spots that have been found before it.
   boost::unordered_flat_set<PageId> unshared_;  // Leaves that it has made, or split.
   boost::unordered_flat_set<PageId> reshaped_;  // The roots of trees whose branches it has locked.

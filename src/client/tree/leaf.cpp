@@ -35,6 +35,12 @@ std::size_t Item::footprint() const {
   return Page::footprint(sizeof value + sizeof(KeyLength) + key.size());
 }
 
+std::size_t footprint_of(std::span<const Item> items) {
+  std::size_t bytes = 0;
+  for (const Item& item : items) bytes += item.footprint();
+  return bytes;
+}
+
 // Comparing keys takes a call and two memory accesses, so this sorts by eight bytes of each, from
 // where they first differ, and compares only the keys that tie there.
 void sort_by_key(std::span<Item> items) {
@@ -114,12 +120,6 @@ Contents::Contents(client::Work& work, const Leaf& leaf, Page page) : own_(std::
 
 Contents::Contents(Buffer items, const Bounds& bounds) : excerpt_(std::move(items)) {
   collect_items(excerpt_.bytes(), bounds, items_);
-}
-
-std::size_t Contents::footprint() const {
-  std::size_t bytes = 0;
-  for (const Item& item : items_) bytes += item.footprint();
-  return bytes;
 }
 
 std::span<const Item> Contents::take(Order order, std::size_t least) {

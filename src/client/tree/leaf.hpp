@@ -17,6 +17,7 @@ struct Item {
   [[nodiscard]] std::size_t footprint() const;
 };
 
+[[nodiscard]] std::size_t footprint_of(std::span<const Item> items);
 void sort_by_key(std::span<Item> items);
 
 // A leaf's header: u32 donor, u16 length of the low bound, the low bound, the high bound.
@@ -66,8 +67,7 @@ class Contents {
   Contents(Buffer items, const Bounds& bounds);
 
   [[nodiscard]] bool empty() const { return items_.empty(); }
-  // What the items would take of a page.
-  [[nodiscard]] std::size_t footprint() const;
+  [[nodiscard]] std::size_t footprint() const { return footprint_of(items_); }
   [[nodiscard]] std::span<const Item> sorted() { return take(Order::ascending, items_.size()); }
   // The next few from that end, sorted. Most scans want few, and sorting is most of their cost.
   [[nodiscard]] std::span<const Item> take(Order order, std::size_t least = 32);

@@ -238,9 +238,7 @@ namespace {
 std::optional<Turn> split_in_turn(client::Client& client, std::vector<RebalanceTask> tasks) {
   Turn turn = take_turn(client, tasks.front().root);
   std::erase_if(tasks, [&](const RebalanceTask& task) {
-    std::size_t bytes = 0;
-    for (const Item& item : task.coming) bytes += item.footprint();
-    return has_room(client, task, bytes);
+    return has_room(client, task, footprint_of(task.coming));
   });
 
   std::vector<RebalanceTask> left = tasks;

@@ -16,8 +16,10 @@ enum class HeaderLock : std::uint8_t {
 // trade such a lock for the keys (K1).
 class Absences {
  public:
-  // Past this many, headers are pinned.
-  static constexpr std::size_t most_keys = 1 << 17;
+  // Past this many keys, a leaf's header is pinned.
+  static constexpr std::size_t most_in_a_leaf = 1 << 17;
+  // The server remembers each key that has been traded for, so there is a limit to those.
+  static constexpr std::size_t most_traded = 2 * most_in_a_leaf;
 
   // Until this is called, every header is pinned.
   void allow_trades() { allowed_ = true; }
@@ -30,7 +32,7 @@ class Absences {
     const Leaf* noted = find_in(leaves_, leaf);
     return !allowed_ || (noted != nullptr && noted->header == HeaderLock::pinned);
   }
-  // Nothing if the header is pinned, or there are more keys than `most`.
+  // Nothing if the header is pinned, or it has more keys than `most` or than may still be traded.
   [[nodiscard]] std::optional<protocol::Trade> trade(PageId leaf, std::size_t most);
 
  private:
@@ -42,7 +44,7 @@ class Absences {
   };
 
   HashMap<PageId, Leaf> leaves_;
-  std::size_t keys_ = 0;
+  std::size_t traded_ = 0;
   bool allowed_ = false;
 };
 

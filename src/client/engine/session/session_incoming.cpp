@@ -184,7 +184,7 @@ void Session::take_adoptions(std::span<const PageObjects> adopted) {
 }
 
 void Session::trade_headers(std::span<const PageId> leaves, MessageNumber seen) {
-  static_assert(Absences::most_keys <= most_news);
+  static_assert(Absences::most_in_a_leaf <= most_news);
   std::size_t room = most_news;
   for (const PageId leaf : leaves) {
     for (Footprint* update : open_) {

@@ -98,6 +98,8 @@ class Work {
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk,
                                              std::size_t page_bytes = limits::page);
   [[nodiscard]] Page read_page(PageId page) { return read_pages({&page, 1}, false).front(); }
+  // Whether no other transaction can know what the page holds.
+  [[nodiscard]] bool has_made(PageId page) const { return writes_.covers(page); }
   // Only the objects that it has written there.
   [[nodiscard]] Page own_page(PageId page) const { return writes_.overlay(page, {}); }
   void cover(std::span<const PageId> pages) { reader_.cover(pages); }  // As in Reader.
