@@ -1,4 +1,4 @@
-"""Updates that add different keys do not conflict, however many they add."""
+"""Updates that add different keys do not conflict, even if they add very many singly."""
 
 from harness import Server, make_objects
 
@@ -10,6 +10,7 @@ def test_two_at_once():
     index = db.update(lambda tx: tx.create_index("numbers"))
     imports = {prefix: server.connect().begin() for prefix in ("pump", "valve")}
     for prefix, tx in imports.items():
-        tx.bind_many(index, {f"{prefix}-{n:06}": part for n in range(110_000)})
+        for n in range(110_000):
+            tx.bind(index, f"{prefix}-{n:06}", part)
     for tx in imports.values():
         tx.commit()

@@ -186,6 +186,36 @@ TEST_F(Trees, DropLeavesThatAreEmptied) {
   EXPECT_EQ(scanned().size(), 20);
 }
 
+TEST_F(Trees, DropLeavesThatWereMadeForABatchThatFailed) {
+  bind_numbers(19'999, 1);
+  std::vector<std::string> keys(20'000);
+  std::vector<Binding<ObjectId>> bindings(keys.size());
+  for (std::size_t i = 0; i < keys.size(); ++i) bindings[i] = {keys[i] = numbered(i), ObjectId{1}};
+  db.update([&](Transaction& tx) {
+    EXPECT_THROW(tx.bind_many(index, bindings), AlreadyExists);
+    tx.bind(index, numbered(5), ObjectId{1});
+  });
+  EXPECT_LE(shape().leaves, 3);
+  EXPECT_EQ(scanned().size(), 2);
+}
+
+TEST(Items, AreSortedByAllOfTheirKeys) {
+  Dice dice(1);
+  for (const std::string prefix : {"", "a prefix that all of them share"}) {
+    std::vector<std::string> keys(2000, prefix);
+    // With so few kinds of byte, many keys differ only far along, or only in their length.
+    for (std::string& key : keys) {
+      for (auto left = dice.below(14); left > 0; --left) key += dice.one_in(4) ? '\xff' : '\0';
+    }
+    std::vector<tree::Item> items(keys.size());
+    std::ranges::transform(keys, items.begin(), [](tree::Key key) { return tree::Item{key}; });
+    tree::sort_by_key(items);
+    std::vector<std::string> sorted = keys;
+    std::ranges::sort(sorted);
+    EXPECT_TRUE(std::ranges::equal(items, sorted, {}, &tree::Item::key));
+  }
+}
+
 TEST_F(Trees, StayAsSmallAsAQueueThatPassesThroughThem) {
   const auto job = [](std::size_t number) { return std::string(600, 'q') + numbered(number); };
   constexpr std::size_t length = 300;
