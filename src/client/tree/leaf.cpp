@@ -105,15 +105,6 @@ client::WriteSet::Write Bucket::with(client::Work& work, Key key,
                       items.empty() ? std::nullopt : std::optional(items));
 }
 
-std::vector<Serial> buckets_within(const Page& page, const Bounds& bounds) {
-  std::vector<Serial> serials;
-  for (std::size_t index = page.lower_bound(first_bucket_serial); index < page.count(); ++index) {
-    Bytes items = page[index].bytes;
-    if (bounds.covers(take<Value>(items).second)) serials.push_back(page.serial(index));
-  }
-  return serials;
-}
-
 void collect(const Page& page, const Bounds& bounds, std::vector<Item>& items) {
   for (std::size_t index = page.lower_bound(first_bucket_serial); index < page.count(); ++index) {
     collect_items(page[index].bytes, bounds, items);

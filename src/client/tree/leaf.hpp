@@ -80,8 +80,6 @@ class Contents {
   std::size_t taken_ = 0;
 };
 
-// The serials of the page's buckets that begin with an item within `bounds`.
-[[nodiscard]] std::vector<Serial> buckets_within(const Page& page, const Bounds& bounds);
 // Adds the page's items within `bounds`, in no order.
 void collect(const Page& page, const Bounds& bounds, std::vector<Item>& items);
 void collect(Page&&, const Bounds&, std::vector<Item>&) = delete;  // They point into it.

@@ -30,7 +30,7 @@ class Round {
   explicit Round(client::Client& client)
       : view_(client), update_(client, {.label = "index upkeep", .yields = true}) {}
 
-  // Many leaves are read in one round trip, and what is to change is locked in two more.
+  // Many leaves are read in one round trip, and those that are to change are locked in another.
   void prepare(std::span<const RebalanceTask> tasks) {
     if (tasks.size() < many_tasks) return;
     std::vector<PageId> leaves;
@@ -48,7 +48,6 @@ class Round {
     }
     update_.prefetch(headers);
     for (const ObjectId header : headers) std::ignore = update_.find(header);
-    update_.prefetch(buckets_to_drain(leaves));
   }
 
   void perform(RebalanceTask task) {
@@ -90,28 +89,6 @@ class Round {
   }
 
  private:
-  // On both pages, for those of the leaves that have donors. They have been read ahead.
-  std::vector<ObjectId> buckets_to_drain(std::span<const PageId> leaves) {
-    std::vector<Leaf> heirs;
-    std::vector<PageId> donors;
-    for (const PageId page : leaves) {
-      const auto leaf = Leaf::parse(page, read_.at(page).find(header_serial));
-      if (!leaf || leaf->donor == 0) continue;
-      heirs.push_back(*leaf);
-      if (std::ranges::count(donors, leaf->donor) == 0) donors.push_back(leaf->donor);
-    }
-    const std::vector<Page> pages = view_.read_pages(donors, false);
-    std::vector<ObjectId> buckets;
-    for (const Leaf& heir : heirs) {
-      const Page& donor = pages[std::ranges::find(donors, heir.donor) - donors.begin()];
-      const std::vector<Serial> serials = buckets_within(donor, heir.bounds);
-      for (const PageId page : {heir.donor, heir.page}) {
-        for (const Serial serial : serials) buckets.push_back(object_id(page, serial));
-      }
-    }
-    return buckets;
-  }
-
   // Keys that are coming beyond the leaf go to a task of their own.
   std::vector<Key> cuts_for(RebalanceTask& task, const Leaf& leaf, Contents& contents) {
     if (task.coming.empty() && contents.footprint() <= limits::page) return {};
