@@ -69,7 +69,7 @@ class Editor {
   Draft draft_;
   HashMap<PageId, Drafted> drafted_;  // For each leaf.
   std::size_t crowded_ = 0;           // Keys that were drafted for leaves which cannot take them.
-  std::uint64_t upheavals_ = 0;  // Each outdates the spots that have been found before it.
+  std::uint64_t upheavals_ = 0;       // Each outdates the spots that have been found before it.
   boost::unordered_flat_set<PageId> unshared_;  // Leaves that it has made, or split.
   boost::unordered_flat_set<PageId> reshaped_;  // The roots of trees whose branches it has locked.
   HashMap<PageId, std::size_t> added_;          // The bytes that it has put in each leaf.

@@ -6,7 +6,8 @@ HeaderLock Absences::note(PageId leaf, PageId root, std::span<const tree::KeyPri
   if (!allowed_) return HeaderLock::pinned;
   Leaf& noted = leaves_[leaf];
   if (noted.header == HeaderLock::traded) return std::exchange(noted.header, HeaderLock::tradable);
-  if (keys.empty() || noted.keys.size() + keys.size() > most_in_a_leaf) noted.header = HeaderLock::pinned;
+  if (keys.empty() || noted.keys.size() + keys.size() > most_in_a_leaf)
+    noted.header = HeaderLock::pinned;
   if (noted.header == HeaderLock::tradable) {
     noted.root = root;
     noted.keys.insert(keys.begin(), keys.end());
@@ -24,7 +25,9 @@ bool Absences::pin_unless_traded(PageId leaf) {
 std::optional<protocol::Trade> Absences::trade(PageId leaf, std::size_t most) {
   if (!allowed_) return std::nullopt;
   Leaf& noted = leaves_[leaf];
-  if (noted.header == HeaderLock::pinned || noted.keys.size() > std::min(most, most_traded - traded_)) return std::nullopt;
+  if (noted.header == HeaderLock::pinned ||
+      noted.keys.size() > std::min(most, most_traded - traded_))
+    return std::nullopt;
   traded_ += noted.keys.size();
   protocol::Trade trade{leaf, noted.root, {noted.keys.begin(), noted.keys.end()}};
   noted = {.header = HeaderLock::traded, .was_traded = true};
