@@ -38,6 +38,7 @@ public sealed unsafe partial class Database : IDisposable
         var given = new strake_options { size = (nuint)sizeof(strake_options) };
         if (options?.CacheBytes is { } bytes) given.cache_bytes = (nuint)Arguments.Positive(bytes, nameof(options.CacheBytes));
         if (options?.Timeout is { } timeout) given.timeout_ms = Math.Max(Arguments.Milliseconds(timeout, nameof(options.Timeout)), 1);
+        if (options is { PreferStandby: true }) given.prefer_standby = 1;
         using var scope = new CancellationScope(cancellationToken);
         nint db;
         fixed (byte* text = Utf8.Terminated(Arguments.NotNull(url, nameof(url)), nameof(url)))

@@ -13,6 +13,11 @@ public sealed class DatabaseOptions
 
     /// <summary>Names this connection in <c>strake status</c>, and to those whom it holds up.</summary>
     public string? Label { get; set; }
+
+    /// <summary>
+    /// Has a cluster's standby answer, or the primary if none can. The connection then only has views.
+    /// </summary>
+    public bool PreferStandby { get; set; }
 }
 
 /// <summary>Which state a view reads, if not the present one. Set at most one.</summary>

@@ -31,6 +31,7 @@ internal unsafe struct strake_options
     public nuint cache_bytes;
     public ulong timeout_ms;
     public byte* label;
+    public ulong prefer_standby;
 }
 
 internal struct strake_counters

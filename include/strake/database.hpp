@@ -21,6 +21,9 @@ struct Options {
   std::chrono::milliseconds timeout = std::chrono::seconds(30);
   // Names this connection in `strake status`, and to those whom it holds up.
   std::string label{};
+  // Has a cluster's standby answer, so that long reads take nothing from the primary. If none can,
+  // the primary does. Such a connection only has views: all else throws Misuse.
+  bool prefer_standby = false;
 };
 
 struct UpdateOptions {

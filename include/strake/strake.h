@@ -136,6 +136,7 @@ typedef struct strake_options {
   size_t cache_bytes;
   uint64_t timeout_ms;
   const char* label;
+  uint64_t prefer_standby; /* Any number but zero. The connection then only has views. */
 } strake_options;
 
 strake_code strake_connect(const char* url, const strake_options* options, strake_db** db);

@@ -112,15 +112,21 @@ __version__ = _native.version
 
 
 def connect(
-    url: str, *, cache_bytes: int | None = None, timeout: float | None = None, label: str = ""
+    url: str,
+    *,
+    cache_bytes: int | None = None,
+    timeout: float | None = None,
+    label: str = "",
+    prefer_standby: bool = False,
 ) -> Database:
     """Connect to the server at a URL from `strake url`.
 
     `cache_bytes` is 256 MiB by default. `timeout`, 30 seconds by default, bounds each wait and the
     rerunning, never how long a transaction may last. `label` names the connection in
-    `strake status`. Raises Misuse if `url` is not a URL, Denied or Unavailable.
+    `strake status`. With `prefer_standby`, a cluster's standby answers if one can, and the
+    connection only has views. Raises Misuse if `url` is not a URL, Denied or Unavailable.
     """
-    return _native.connect(url, cache_bytes, timeout, label)
+    return _native.connect(url, cache_bytes, timeout, label, prefer_standby)
 
 
 def last_waits() -> Waits:

@@ -297,6 +297,16 @@ TEST_F(CCalls, TakeOptionsAndGiveStatus) {
   EXPECT_THAT(run_strake({"--version"}).out, HasSubstr(strake_version()));
 }
 
+TEST_F(CCalls, AConnectionThatPrefersAStandbyOnlyHasViews) {
+  const strake_options options{.size = sizeof options, .prefer_standby = 1};
+  strake_db* reader = nullptr;
+  EXPECT_OK(strake_connect(server.url().c_str(), &options, &reader));
+  strake_txn* txn = nullptr;
+  EXPECT_FAILS(strake_begin(keep(reader), &txn), STRAKE_MISUSE, "prefers a standby");
+  EXPECT_OK(strake_begin_view(reader, nullptr, &txn));
+  keep(txn);
+}
+
 TEST_F(CCalls, AnUpdateIsRerunIfABreakTakesTheUploadThatItMade) {
   const std::string mesh(3 << 20, 'm');
   int runs = 0;

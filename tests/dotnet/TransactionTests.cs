@@ -162,6 +162,13 @@ internal sealed class TransactionTests : Fixture
         Equal("steel", named.View(view => view.Read(part).ToString()));
     }
 
+    public void AConnectionThatPrefersAStandbyOnlyHasViews()
+    {
+        using var reader = Database.Connect(Url(), new DatabaseOptions { Timeout = HangTime, PreferStandby = true });
+        Equal("steel", reader.View(view => view.Read(part).ToString()));
+        Throws<MisuseException>(() => reader.Update(tx => tx.Write(part, "oak")));
+    }
+
     public void AConnectionReportsOnItself()
     {
         using Database labelled = Connect(label: unique + "å");

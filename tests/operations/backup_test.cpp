@@ -50,7 +50,8 @@ class InterruptedBackup : public Operations {
 
   // Calls `interrupt` whenever a view has given that many pages.
   void take(std::uint64_t pages, const std::function<void()>& interrupt) const {
-    backup::take(*api::connect(server.url(), {}), backup, [&](std::uint64_t done, auto /*total*/) {
+    const auto client = api::connect(server.url(), {});
+    backup::take(*client, *client, backup, [&](std::uint64_t done, auto /*total*/) {
       if (done == pages) interrupt();
     });
   }
@@ -99,7 +100,7 @@ TEST_F(InterruptedBackup, LacksARevisionThatWasDroppedBeforeItsLastView) {
   std::optional<Revision> second;
   std::uint64_t last = 0;
   const auto client = api::connect(server.url(), {});
-  backup::take(*client, backup, [&](std::uint64_t done, std::uint64_t /*total*/) {
+  backup::take(*client, *client, backup, [&](std::uint64_t done, std::uint64_t /*total*/) {
     // The count starts again once it has the first revision.
     if (second || done > std::exchange(last, done)) return;
     db.drop_revision(dropped);

@@ -51,9 +51,11 @@ inline void set(Transaction& txn, ObjectId id, std::string_view text) {
 class Actor {
  public:
   Actor(World& world, std::string name, std::size_t cache_bytes = limits::mib)
+      : Actor(world, std::move(name), {.cache_bytes = cache_bytes, .timeout = 60s}) {}
+  Actor(World& world, std::string name, client::Settings settings)
       : scheduler_(world.scheduler()),
         station(world.add_workstation(std::move(name))),
-        db(world.connect(station, {.cache_bytes = cache_bytes, .timeout = 60s})) {}
+        db(world.connect(station, std::move(settings))) {}
   Actor(const Actor&) = delete;
   Actor& operator=(const Actor&) = delete;
   ~Actor();  // Waits for its threads.

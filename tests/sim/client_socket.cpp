@@ -30,7 +30,9 @@ void ClientSocket::resume() {
 void ClientSocket::take_all() {
   for (; !inbox_.empty() && !owner_.ended(); inbox_.pop_front()) {
     const bool is_message = session_ && inbox_.front().kind == Packet::Kind::frame;
-    paused_ = is_message && !owner_.service().is_ready_for(*session_);
+    serving::Service& service = owner_.service();
+    paused_ =
+        is_message && !(service.is_ready_for(*session_) && service.may_act_on_next(*session_));
     if (paused_) return;
     owner_.turn([&] { take(inbox_.front()); });
   }

@@ -117,7 +117,8 @@ void ServerProcess::check_locks(const core::Parts& core, Time now) {
   if (breach) end(Exit::halted, *breach);
 }
 
-void ServerProcess::serve() {
+void ServerProcess::serve(bool on_standby) {
+  options_.core.on_standby = on_standby;
   if (options_.checks_locks) {
     lock_checker_ = std::make_shared<LockChecker>();
     options_.core.inspect = std::bind_front(&ServerProcess::check_locks, this);
@@ -226,6 +227,11 @@ void ServerProcess::change_accounts(AccountRecord record, std::function<void(Adm
 }
 
 void ServerProcess::accept(Connection& connection) {
+  adopt(connection);
+  connection.send(to_client, {Packet::Kind::open});
+}
+
+void ServerProcess::adopt(Connection& connection) {
   ClientSocket::Owner& owner = *this;
   ClientSocket& socket = *sockets_.emplace_back(
       std::make_shared<ClientSocket>(owner, scheduler_.dice(), connection, options_.congestion));
@@ -234,7 +240,6 @@ void ServerProcess::accept(Connection& connection) {
     if (ended_) return from.send(to_client, {Packet::Kind::close});
     socket.receive(packet);
   };
-  connection.send(to_client, {Packet::Kind::open});
 }
 
 void ServerProcess::each_connection(const std::function<void(Connection&)>& visit) const {

@@ -78,12 +78,17 @@ class ServerProcess : private serving::Host,
  protected:
   // Opens the store, and then calls the next two.
   virtual void recover(Disk& disk);
-  void serve();
+  void serve(bool on_standby = false);
   void run_store();
   void flush() override;
   // Both may wait. The second frees the service and the follower, once nothing uses them.
   void start_follower();
   void stop_service();
+  // As accept(), for a connection that has been told that it is open.
+  void adopt(Connection& connection);
+  serving::Service& service() override { return *service_; }
+  // Runs `body` on a thread of its own, unless the service has been stopped by then.
+  void hand_over(Action body) override { later(latency(), std::move(body)); }
 
   std::optional<Store> store_;
 
@@ -98,10 +103,8 @@ class ServerProcess : private serving::Host,
     return options_.congestion > 0 && scheduler_.dice().percent(options_.congestion);
   }
   Time now() override { return machine_.now(); }
-  serving::Service& service() override { return *service_; }
   const std::optional<protocol::Members>& members() override { return members_; }
   LockChecker* lock_checker() override { return lock_checker_.get(); }
-  void hand_over(Action body) override { later(latency(), std::move(body)); }
 
   void free_service();
   void later(Duration delay, Action action);

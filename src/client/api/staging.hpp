@@ -22,7 +22,9 @@ void unlist_published(Attempt::Open& open);
 class Staging : public std::enable_shared_from_this<Staging> {
  public:
   explicit Staging(std::shared_ptr<client::Client> client)
-      : client_(std::move(client)), number_(client_->uploads().take_number()) {}
+      : client_(std::move(client)), number_(client_->uploads().take_number()) {
+    client_->require_more_than_views();
+  }
   Staging(const Staging&) = delete;
   Staging& operator=(const Staging&) = delete;
   ~Staging();

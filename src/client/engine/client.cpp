@@ -82,6 +82,7 @@ void Client::raise_if_barred() const {
 }
 
 TransactionId Client::new_transaction_id() {
+  require_more_than_views();
   Lock lock(mutex_);
   await_session(lock, deadline());
   const TransactionId id = next_id();

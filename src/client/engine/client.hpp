@@ -32,6 +32,7 @@ struct Settings {
   Duration timeout{};  // For each wait.
   std::vector<std::string> addresses = {""};
   std::optional<std::uint64_t> cluster;  // As the URL has it.
+  bool prefers_standby = false;
 };
 
 // One connection and one page cache, shared by threads. It reconnects by itself. Each wait in a
@@ -105,6 +106,10 @@ class Client final : private Link::Listener {
   [[nodiscard]] bool in_touch();
   // Rises whenever a session begins with another member of a cluster than the last.
   [[nodiscard]] std::uint64_t failovers();
+  // Whether a primary or a single server has given any of its sessions.
+  [[nodiscard]] bool has_used_primary();
+  // Throws Misuse if it prefers a standby.
+  void require_more_than_views() const;
 
  private:
   friend class CommitStart;
@@ -267,6 +272,7 @@ class Client final : private Link::Listener {
   // The server has, to one of those. There is no session ever again.
   bool went_back_ STRAKE_GUARDED_BY(client_mutex) = false;
   protocol::Failure trouble_ STRAKE_GUARDED_BY(client_mutex);  // Why there is no session.
+  bool has_used_primary_ STRAKE_GUARDED_BY(client_mutex) = false;
   bool closing_ STRAKE_GUARDED_BY(client_mutex) = false;
   bool broken_ STRAKE_GUARDED_BY(client_mutex) = false;
   bool gave_up_ STRAKE_GUARDED_BY(client_mutex) = false;  // Also at an interruption.

@@ -35,7 +35,8 @@ void Client::on_connected(Link::Attempt attempt) {
     link_->send(attempt,
                 encode(protocol::Hello{
                     protocol::version, settings_.account, settings_.secret, settings_.label,
-                    current_ ? current_->session.witness() : witness_, search_.lineage()}));
+                    current_ ? current_->session.witness() : witness_, search_.lineage(),
+                    protocol::Release::own(), settings_.prefers_standby}));
   });
 }
 
@@ -97,12 +98,17 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
   if (search_.is_premature(attempt, now())) {
     return pass_over("another address may have the current copy, and has yet to answer");
   }
-  if (current_) {
-    if (discarded || current_->session.witness().epoch == welcome.state.epoch) {
-      return pass_over("it has not taken over");
-    }
-    drop({Cause::unavailable, "another member of the cluster has taken over"});
+  // A standby that is silent may be replaced in the same epoch.
+  if (current_ &&
+      (discarded || (current_->session.witness().epoch == welcome.state.epoch &&
+                     !(settings_.prefers_standby && current_->failure_detector.despairs(now()))))) {
+    return pass_over("it has not taken over");
   }
+  if (settings_.prefers_standby && !welcome.from_standby &&
+      search_.awaits_standby(attempt, now())) {
+    return pass_over("it is the primary, and a standby may yet answer");
+  }
+  if (current_) drop({Cause::unavailable, "another member of the cluster has taken over"});
   if (discarded) {
     went_back_ = true;
     return drop({Cause::history_discarded, {}});
@@ -118,6 +124,7 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
                            .failure_detector = FailureDetector(link_->random() >> 24)});
   pace_.note_handshake(now() - greeted);
   ++counters_.sessions;
+  has_used_primary_ |= !welcome.from_standby;
   look_for_lost_claims();
   identify();
 }
@@ -145,6 +152,15 @@ void Client::take(protocol::ServerMessage message) {
     ++counters_.callbacks;
     tell();
   }
+}
+
+bool Client::has_used_primary() {
+  const Lock lock(mutex_);
+  return has_used_primary_;
+}
+
+void Client::require_more_than_views() const {
+  if (settings_.prefers_standby) protocol::only_reads().raise();
 }
 
 void Client::mind_bells() {

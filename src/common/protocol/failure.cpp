@@ -44,6 +44,12 @@ Failure lost_add(ObjectId id) {
           id};
 }
 
+Failure only_reads() {
+  return {Cause::misuse,
+          "a connection that prefers a standby only has views, and shares none; use an ordinary "
+          "connection for this"};
+}
+
 Failure unknown_request() {
   return {Cause::misuse,
           fmt::format("the server is of release {}, which does not know all of this request and "

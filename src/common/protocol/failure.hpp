@@ -49,6 +49,8 @@ inline constexpr std::string_view advice_to_claim = ", or claim the object first
 [[nodiscard]] Failure lost_to_adoption(ObjectId id);
 // The rerun reads the object and writes the sum.
 [[nodiscard]] Failure lost_add(ObjectId id);
+// For all else that a connection which prefers a standby is asked to do.
+[[nodiscard]] Failure only_reads();
 // For a request, or a part of one, that only a later release knows.
 [[nodiscard]] Failure unknown_request();
 

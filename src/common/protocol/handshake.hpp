@@ -53,6 +53,7 @@ struct Hello {
   std::optional<Witness> witness;
   SignedLineage lineage{};  // Of the server that gave the witness.
   Release release = Release::own();
+  bool prefers_standby = false;  // The session will only read, so a standby may give it.
 };
 
 // A Hello leaves out a lineage that lists more.
@@ -76,6 +77,7 @@ struct Welcome {
   sequences::Key id_key{};  // For this session's transaction ids.
   Release release = Release::own();
   std::optional<std::uint64_t> limited_tag{};  // Of a limited account: see Owner::Kind::upload.
+  bool from_standby = false;
 };
 
 }  // namespace strake::protocol

@@ -238,7 +238,6 @@ struct Enclose {
 
 enum class BackupStage : std::uint8_t {
   begun,
-  finished,
   coming,  // It will be of a later view.
 };
 
@@ -248,8 +247,8 @@ struct NoteBackup {
   BackupStage stage = BackupStage::begun;
 };
 
-// What NoteBackup says with `finished`, for a backup whose view has been lost. Answered by Done, or
-// by a Failure if that is no state of this database.
+// A backup is whole and durable. Answered by Done, or by a Failure if that is no state of this
+// database.
 struct BackupFinished {
   std::uint64_t history = 0;
   CommitNumber commit = 0;

@@ -25,6 +25,11 @@ void Follower::note_durable(LogPoint point) {
   if (log_.note_durable(point)) parts_.host.wake_log();
 }
 
+void Follower::on_durable(LogPoint point) {
+  if (point.address > durable_.address) durable_ = point;
+  note_durable(shared_.address < durable_.address ? shared_ : durable_);
+}
+
 void Follower::on_append(Append append, Time now) {
   answered_ = std::max(answered_, append.sent);
   if (append.stream != 0) streamed_ = std::max(streamed_, append.sent);
@@ -115,7 +120,7 @@ void Follower::take_inbox(Time now) {
     if (acceptance.shared.address > shared_.address) shared_ = acceptance.shared;
   }
   if (log_.has_work()) parts_.host.wake_log();
-  note_durable(shared_.address < durable_.address ? shared_ : durable_);
+  on_durable(durable_);
 
   if (result == Result::gap) restart();
   if (result == Result::accepted) trouble_ = Trouble::none;

@@ -18,12 +18,20 @@ class Follower {
   void on_link_lost(const Name& from, Lane lane);
   // After a force or a mark.
   void on_forced(Time now);
+  // The primary has said that its log is durable up to this point.
+  void on_durable(LogPoint point);
   // Offers the store what it could not take before, if that is due.
   void retry(Time now);
 
   [[nodiscard]] Time due() const { return retry_at_; }
   // Whether it has forced the whole log that the primary had when a stream began.
   [[nodiscard]] bool has_whole_log() const { return whole_ && forced() >= *whole_; }
+  [[nodiscard]] bool has_applied(std::uint64_t address) const {
+    return log_.progress().visible.address >= address;
+  }
+  // Whether it is sure to have applied the record that opened this term.
+  [[nodiscard]] bool has_applied_opening() const { return whole_ && has_applied(*whole_); }
+  [[nodiscard]] const Name& primary() const { return primary_; }
   // Whether it lacks a record that is durable, and that the primary's log no longer has.
   [[nodiscard]] bool needs_copy() const { return needs_copy_; }
   // Whether it lacks a record that is durable, and has long had no room for it.

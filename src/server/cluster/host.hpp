@@ -3,6 +3,7 @@
 
 #include "cluster/messages.hpp"
 #include "store/as_member.hpp"
+#include "store/replica/followed_log.hpp"
 
 namespace strake::cluster {
 
@@ -56,6 +57,17 @@ class Host {
   // After that: destroys the service and the archiver, but keeps the store open, and calls
   // Member::on_service_ended(). The store may then be served again.
   virtual void end_service() = 0;
+  // What the clients of its service as a primary see. Nothing unless that answers them.
+  [[nodiscard]] virtual std::optional<CommitNumber> visible_commit() = 0;
+
+  // Starts a service with Settings::on_standby, which passes ask_primary() to Member::on_reader().
+  virtual void admit_readers() = 0;
+  // For that service, if it has started.
+  virtual void confirm(const Confirmation& confirmation) = 0;
+  // Ends its sessions, destroys it and calls Member::on_readers_gone(). Its store may have been
+  // closed already, which does the first two as well.
+  virtual void dismiss_readers() = 0;
+
   // A serving quorum of another generation outranks this folder. Marks it, and stops the server.
   virtual void give_way_to(const Evidence& quorum) = 0;
 };

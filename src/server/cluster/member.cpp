@@ -101,6 +101,16 @@ void Member::on_service_ended(Time now) {
   state_->advance(now);
 }
 
+void Member::on_reader(Time now) {
+  state_->readers.on_reader(now);
+  if (!state_->readers.is_open()) state_->advance(now);
+}
+
+void Member::on_readers_gone(Time now) {
+  state_->readers.on_readers_gone();
+  state_->advance(now);
+}
+
 void Member::on_unreachable(bool unreachable, Time now) {
   state_->unreachable = unreachable;
   state_->advance(now);

@@ -52,6 +52,10 @@ class Member {
   // `last_lost` is when a session last ended without its client's Goodbye, or Time::min().
   void on_service_ended(Time now);
   void on_leases_returned(Time last_lost, Time now);
+  // A Hello or a message of a client that prefers a standby waits for the primary's confirmation.
+  // Repeat it for a Hello that finds no service.
+  void on_reader(Time now);
+  void on_readers_gone(Time now);
   // Whether clients fail to reach this member. While they do, it leaves leading to another.
   void on_unreachable(bool unreachable, Time now);
   // Likewise for what the host finds wrong with its disks.

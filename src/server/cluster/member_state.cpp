@@ -47,6 +47,8 @@ void Member::State::advance(Time now) {
   check_rules();
 
   const Report self = report(now);
+  const bool is_sound = follower && trusted && self.trouble == Trouble::none;
+  readers.advance(is_sound ? &*follower : nullptr, now);
   const News news(self.founding, self.revision, self.term, self.role, self.wants_primary,
                   self.serving, self.proposal ? std::optional(self.proposal->step) : std::nullopt);
   if (std::exchange(announced_, news) != news) announce(self, now);
@@ -81,6 +83,7 @@ void Member::State::heartbeat(Time now) {
     }
   }
   keeper.heartbeat(now);
+  readers.heartbeat(now);
   if (witnesses.unmet()) judge_witnesses(now);
   const Report self = report(now);
   announce(self, now);
@@ -334,7 +337,7 @@ void Member::State::tend_store(Time now) {
 void Member::State::campaign(Time now) {
   if (keeper.open() == nullptr || keeper.foreign()) return election.end();
   const auto victory = election.advance(report(now), now);
-  if (!victory) return;
+  if (!victory || !readers.is_closed()) return;
   const auto groups = log().lead(victory->epoch, parts.term);
   if (!groups) return;
   check(!follower, "a new term has no earlier primary");
@@ -553,6 +556,18 @@ void Member::State::on(const Name& from, const CacheWanted& wanted, Time /*now*/
 
 void Member::State::on(const Name& /*from*/, const CacheListing& listing, Time now) {
   if (OpenStore* open = keeper.open()) open->mirror.on_listing(listing, now);
+}
+
+void Member::State::on(const Name& from, const StateWanted& wanted, Time now) {
+  if (wanted.term != parts.term || !leadership || !gate.serves(now)) return;
+  const std::optional<CommitNumber> commit = parts.host.visible_commit();
+  if (!commit) return;
+  parts.host.send(from, StateShown{parts.term, wanted.asked, *commit, log().progress().visible});
+}
+
+void Member::State::on(const Name& /*from*/, const StateShown& shown, Time now) {
+  if (shown.term != parts.term || !follower) return;
+  if (readers.on_answer(shown, now)) follower->on_durable(shown.applied);
 }
 
 }  // namespace strake::cluster

@@ -4,6 +4,7 @@
 #include "cluster/foundings.hpp"
 #include "cluster/leadership.hpp"
 #include "cluster/member.hpp"
+#include "cluster/reader_gate.hpp"
 #include "cluster/service_gate.hpp"
 #include "cluster/witnesses.hpp"
 
@@ -51,6 +52,8 @@ struct Member::State {
   void on(const Name& from, LogCopy copy, Time now);
   void on(const Name& from, const CacheWanted& wanted, Time now);
   void on(const Name& from, const CacheListing& listing, Time now);
+  void on(const Name& from, const StateWanted& wanted, Time now);
+  void on(const Name& from, const StateShown& shown, Time now);
 
   // These are for a member that leads.
   [[nodiscard]] std::optional<Name> best_successor(Time now) const;
@@ -67,6 +70,7 @@ struct Member::State {
   Election election;
   Foundings foundings;
   ServiceGate gate;
+  ReaderGate readers{parts};
   Witnesses witnesses;
   bool trusted = false;
   bool unreachable = false;

@@ -210,9 +210,23 @@ struct CacheListing {
   std::vector<std::uint64_t> bits;
 };
 
+// From a standby that serves readers: what do the primary's clients see?
+struct StateWanted {
+  Term term;
+  Time asked;  // By the standby's clock.
+};
+
+// The answer, from a primary whose lease held when the question had arrived.
+struct StateShown {
+  Term term;
+  Time asked;
+  CommitNumber commit = 0;
+  LogPoint applied;  // All that it has confirmed to anybody lies before this.
+};
+
 using Message = std::variant<Report, Append, Ack, Handover, SwapWanted, SwapSettled, CopyWanted,
                              Copy, PagesWanted, PageCopies, LogWanted, LogCopy, CacheWanted,
-                             CacheListing, ReceiptsWanted, ReceiptsCopy>;
+                             CacheListing, ReceiptsWanted, ReceiptsCopy, StateWanted, StateShown>;
 
 // Messages keep their order only within a lane. Nothing in the prompt one waits behind the log or a
 // copy, so a member whose link is full is still heard, and keeps its lease.

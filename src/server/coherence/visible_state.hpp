@@ -20,13 +20,15 @@ class VisibleState {
   // N1: post a commit's notices first. From one thread at a time.
   void advance(Snapshot state, protocol::Attestation attested) {
     check(!state.expired(), "the visible state never expires");
-    const Snapshot current = state;
-    {
-      const Latched latched(latch_);
-      std::swap(state_, state);  // The former is dropped outside the latch.
-      attested_ = attested;
-    }
-    current.make_current();  // Only now may the former expire.
+    show(state, attested);
+    state.make_current();  // Only now may the former expire.
+  }
+
+  // For a standby, whose store has moved on by itself. So this state may expire like any view's.
+  void show(Snapshot state, protocol::Attestation attested) {
+    const Latched latched(latch_);
+    std::swap(state_, state);  // The former is dropped outside the latch.
+    attested_ = attested;
   }
 
   [[nodiscard]] Snapshot pin() const {

@@ -14,6 +14,7 @@
 #include "core/sessions/proofs.hpp"
 #include "core/sessions/shares.hpp"
 #include "core/status.hpp"
+#include "store/replica/followed_log.hpp"
 
 namespace strake::core {
 namespace {
@@ -71,6 +72,9 @@ struct Core::State : Parts {
     if (!verdict) return Failure{Cause::denied, "the client's record of this server is forged"};
     // A client passes over an unrelated server by itself.
     if (verdict == Currency::current || verdict == Currency::unrelated) return std::nullopt;
+    if (settings.on_standby) {  // The client goes on to the primary, which judges for itself.
+      return Failure{Cause::unavailable, "this standby lacks a commit that the client has seen"};
+    }
     probe<"old disk found out">();
     halted = true;
     replaced = verdict == Currency::replaced;
@@ -354,6 +358,10 @@ std::variant<Core::Admitted, Failure> Core::on_open(Peer peer, const protocol::H
                                                     std::size_t seats) {
   State& core = *state_;
   if (core.halted) return old_disk();
+  if (core.settings.on_standby) {
+    check(hello.prefers_standby, "a standby opens only sessions that only read");
+    core.publisher.catch_up();
+  }
   if (auto failure = core.refusal(hello, now)) return std::move(*failure);
   if (!core.make_seat(peer, seats, now)) return server_full(seats < core.settings.sessions);
   Session& session = core.sessions.open(std::move(peer), hello, std::move(responder), now);
@@ -363,9 +371,12 @@ std::variant<Core::Admitted, Failure> Core::on_open(Peer peer, const protocol::H
     limited_tag = session.access->rights_in_core()->tag();
   }
   core.settle(now);
+  // A standby numbers its sessions by itself, so their keys would be those of the primary's.
+  const sequences::Key id_key =
+      session.only_reads ? sequences::Key() : core.store.id_key(session.id);
   return Admitted{
       {core.publisher.witness(), session.id, core.settings.read_lease, core.settings.session_lease,
-       core.store.id_key(session.id), protocol::Release::own(), limited_tag},
+       id_key, protocol::Release::own(), limited_tag, core.settings.on_standby},
       session.holder};
 }
 
@@ -435,6 +446,22 @@ void Core::change_accounts(AccountRecord record, std::function<void(Admission)> 
   core.settle(now);
 }
 
+void Core::on_followed(const Followed& followed, Time now) {
+  State& core = *state_;
+  for (const auto& [index, extent] : followed.extents) core.space.follow(index, extent);
+  for (const AccountRecord& record : followed.accounts) {
+    if (core.authority.has_taken(record)) continue;
+    const std::vector<std::string> losers = core.authority.take(record);
+    const auto loses = [&](const Session& session) {
+      return std::ranges::binary_search(losers, session.peer.account);
+    };
+    core.expel_if(loses, farewell_for(record), now);
+  }
+  core.settle(now);
+}
+
+void Core::show(Snapshot state) const { state_->publisher.show(std::move(state)); }
+
 void Core::on_timer(Time now) {
   State& core = *state_;
   if (core.halted) return;
@@ -446,6 +473,7 @@ void Core::on_timer(Time now) {
   core.committer.on_timer(now);
   core.admission.arrival.on_timer(now);
   core.watches.on_timer(now);
+  if (core.settings.on_standby) core.tell_store_of_views(now);
   core.settle(now);
 }
 

@@ -6,6 +6,10 @@
 
 #include "core/transactions/transactions.hpp"
 
+namespace strake {
+struct Followed;
+}
+
 namespace strake::core {
 
 class CatalogueNames;
@@ -61,6 +65,10 @@ class Core {
   // not admitted. A revocation ends the account's sessions, and the host must open no more.
   // Taking a grant away ends the sessions of the accounts that lose a right by it.
   void change_accounts(AccountRecord record, std::function<void(Admission)> done, Time now);
+  // On a standby, in place of the last two. It comes before any of those states is shown.
+  void on_followed(const Followed& followed, Time now);
+  // On a standby: clients see this state from now on. From any one thread at a time.
+  void show(Snapshot state) const;
   void on_timer(Time now);
   [[nodiscard]] Effects take_effects();
 

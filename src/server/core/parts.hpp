@@ -30,7 +30,9 @@ struct Parts {
         committer(settings,
                   {store, sessions, admission, transactions, trades, waits, callbacks, publisher,
                    claims, check_outs, space},
-                  now) {}
+                  now) {
+    if (!settings.on_standby) check_outs.recover();
+  }
 
   const Settings settings;
   Store& store;
@@ -39,7 +41,7 @@ struct Parts {
   Authority authority{store};
   Sessions sessions{settings, visible};
   SpaceMap space{store.recovered_extents()};
-  Occupancy occupancy{space, store};
+  Occupancy occupancy{space, store, !settings.on_standby};
   CheckOutTable check_out_table{space, sessions, visible};
   ClaimTable claims{&check_out_table};
   CheckOuts check_outs{check_out_table, store, sessions, space, claims};

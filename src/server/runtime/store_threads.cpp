@@ -20,9 +20,11 @@ constexpr std::uint64_t steps_per_report = 64;
 }  // namespace
 
 StoreThreads::StoreThreads(Store& store, std::function<void(Forced)> publish,
-                           std::shared_ptr<ServerHealth> health, AnchorKeeper& anchor, Alarm& alarm)
+                           std::shared_ptr<ServerHealth> health, AnchorKeeper& anchor, Alarm& alarm,
+                           std::function<void()> on_followed)
     : store_(store),
       publish_(std::move(publish)),
+      on_followed_(std::move(on_followed)),
       health_(std::move(health)),
       anchor_(anchor),
       alarm_(alarm) {

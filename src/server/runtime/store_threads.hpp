@@ -16,8 +16,9 @@ namespace strake::server {
 // and others read the pages that commits wait for.
 class StoreThreads final : private LogDriver::Host {
  public:
-  StoreThreads(Store& store, std::function<void(Forced)> publish,
-               std::shared_ptr<ServerHealth> health, AnchorKeeper& anchor, Alarm& alarm);
+  StoreThreads(
+      Store& store, std::function<void(Forced)> publish, std::shared_ptr<ServerHealth> health,
+      AnchorKeeper& anchor, Alarm& alarm, std::function<void()> on_followed = [] {});
   StoreThreads(const StoreThreads&) = delete;
   StoreThreads& operator=(const StoreThreads&) = delete;
   ~StoreThreads() override { stop(); }
@@ -34,6 +35,7 @@ class StoreThreads final : private LogDriver::Host {
   Time now() override { return LeaseClock::now(); }
   void wake() override { step_wanted_.raise(); }
   void publish(Forced forced) override { publish_(std::move(forced)); }
+  void on_followed() override { on_followed_(); }
   void note_force(Duration took) override { health()->on_flush(took); }
   void await_followers(CommitNumber durable) override { health()->archive().let_through(durable); }
 
@@ -46,6 +48,7 @@ class StoreThreads final : private LogDriver::Host {
 
   Store& store_;
   const std::function<void(Forced)> publish_;
+  const std::function<void()> on_followed_;
   mutable Mutex reporting_;
   std::shared_ptr<ServerHealth> health_ STRAKE_GUARDED_BY(reporting_);
   AnchorKeeper& anchor_;

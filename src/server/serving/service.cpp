@@ -2,6 +2,7 @@
 
 #include "coherence/warm.hpp"
 #include "core/parts.hpp"
+#include "serving/confirmations.hpp"
 #include "serving/core_gate.hpp"
 #include "serving/descent.hpp"
 
@@ -28,14 +29,25 @@ void check_limits(const protocol::Fetch& fetch) {
 class Service::State {
  public:
   State(const core::Settings& settings, Store& store, Host& host, core::HostServices* host_services)
-      : copies_(store, settings.tracked_runs, settings.neighbourhood_unrest),
+      : copies_(store, settings.on_standby ? 0 : settings.tracked_runs,
+                settings.neighbourhood_unrest),
         core_(settings, store, visible_, copies_, host.now()),
         gate_(core_, host, host_services),
         images_{settings.waiting_image_bytes},
         dependencies_{store,  host, host_services, copies_, core_.traffic(), core_.page_limit(),
-                      images_} {}
+                      images_} {
+    if (!settings.on_standby) return;
+    confirmations_.emplace(
+        visible_commit(), [&host] { host.ask_primary(); },
+        [this](Snapshot state) { core_.show(std::move(state)); });
+  }
 
   [[nodiscard]] const Dependencies& dependencies() const { return dependencies_; }
+  // Null unless it is on a standby. That hears of no commit's pages, and so tracks no copies.
+  [[nodiscard]] Confirmations* confirmations() {
+    return confirmations_ ? &*confirmations_ : nullptr;
+  }
+  [[nodiscard]] CommitNumber visible_commit() const { return visible_.heading().commit; }
   [[nodiscard]] CoreGate& gate() { return gate_; }
   [[nodiscard]] core::CatalogueNames& names() const { return core_.names(); }
 
@@ -81,6 +93,7 @@ class Service::State {
   CoreGate gate_;
   ImageRoom images_;
   alignas(64) const Dependencies dependencies_;
+  std::optional<Confirmations> confirmations_;
 };
 
 Service::Service(core::Settings settings, Store& store, Host& host,
@@ -111,6 +124,10 @@ std::shared_ptr<Session> Service::on_open(std::shared_ptr<Transport> transport, 
 
 void Service::on_message(Session& session, protocol::ClientMessage message) {
   state_->dependencies().traffic.messages_received.fetch_add(1, std::memory_order_relaxed);
+  if (const Confirmations* confirmations = state_->confirmations()) {
+    check(confirmations->cover(std::exchange(session.next_arrived(), never)),
+          "a standby acts on a message only once the primary has confirmed its state");
+  }
   bool for_core = false;
   try {
     for_core = state_->take(session, message);
@@ -140,6 +157,17 @@ void Service::on_close(Session& session) {
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): likewise.
 bool Service::is_ready_for(Session& session) { return session.is_ready(); }
 
+bool Service::may_act_on_next(Session& session) {
+  Confirmations* const confirmations = state_->confirmations();
+  if (confirmations == nullptr) return true;
+  Time& arrived = session.next_arrived();
+  if (arrived == never) {
+    arrived = state_->dependencies().host.now();
+    confirmations->await(arrived, [waiting = session.shared_from_this()] { waiting->resume(); });
+  }
+  return confirmations->cover(arrived);
+}
+
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): likewise.
 void Service::on_heartbeat(Session& session, Time heard) {
   session.holder().mailbox.note_heartbeat(heard);
@@ -162,6 +190,20 @@ void Service::change_accounts(AccountRecord record, std::function<void(Admission
     core.change_accounts(std::move(record), std::move(done), now);
   });
 }
+
+void Service::on_followed(Followed followed) {
+  if (!followed.extents.empty() || !followed.accounts.empty()) {
+    state_->gate().visit([&](core::Core& core, Time now) { core.on_followed(followed, now); });
+  }
+  confirmations().on_followed(std::move(followed.states), followed.log_end);
+}
+
+Confirmations& Service::confirmations() {
+  check(state_->confirmations() != nullptr, "only a standby's service awaits confirmations");
+  return *state_->confirmations();
+}
+
+CommitNumber Service::visible_commit() const { return state_->visible_commit(); }
 
 core::CatalogueNames& Service::names() { return state_->names(); }
 

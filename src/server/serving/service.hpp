@@ -10,6 +10,10 @@
 #include "protocol/replies.hpp"
 #include "store/store.hpp"
 
+namespace strake {
+struct Followed;
+}
+
 namespace strake::core {
 class CatalogueNames;
 struct Report;
@@ -18,6 +22,7 @@ struct Report;
 // The boundary between the server's threads and its logic.
 namespace strake::serving {
 
+class Confirmations;
 class Session;  // Opaque to the host.
 
 // One client's connection. Any thread may call it, but send() and close() come one at a time. No
@@ -73,6 +78,8 @@ class Host {
   virtual void halt(const std::string& reason) = 0;
   // Likewise, but the database has gone on in another generation.
   virtual void on_replaced(const std::string& reason) { halt(reason); }
+  // On a standby: the primary is to confirm its state, as of now or later. It must not wait.
+  virtual void ask_primary() {}
   // on_timer() is wanted by `due`, if that is sooner than it was going to be.
   virtual void set_timer(Time due) = 0;
   // Runs it on another thread. Before the service is destroyed, the host waits for the jobs that
@@ -107,6 +114,9 @@ class Service {
   void on_message(Session& session, protocol::ClientMessage message);
   // Whether on_message() may be called. If not, the transport hears once it may.
   [[nodiscard]] bool is_ready_for(Session& session);
+  // Likewise, and after that, for a message that has arrived: on a standby, each waits for the
+  // primary's confirmation.
+  [[nodiscard]] bool may_act_on_next(Session& session);
   // P4: the client was alive, and heard from the server, at `heard`. From the first call on,
   // nothing else renews its lease. It may come at any time, and never waits for the core.
   void on_heartbeat(Session& session, Time heard);
@@ -125,6 +135,13 @@ class Service {
   // not admitted, and must not call the service. A revocation ends the account's sessions, and the
   // host must open no more.
   void change_accounts(AccountRecord record, std::function<void(Admission)> done);
+  // These two are for a standby. The first takes the place of the last two, one call at a time. The
+  // host gives the second the primary's answers, and opens a session only once they cover its
+  // Hello.
+  void on_followed(Followed followed);
+  [[nodiscard]] Confirmations& confirmations();
+  // What clients see. It never waits for the core.
+  [[nodiscard]] CommitNumber visible_commit() const;
   [[nodiscard]] core::CatalogueNames& names();
   // Gives the next time.
   [[nodiscard]] Time on_timer();

@@ -36,7 +36,10 @@ void Session::finish_message(protocol::MessageNumber number,
     if (disclosure.retains_nothing) dependencies_.copies.demote_all(*holder_);
     seen_ = number;
   }
-  if (intake_.exchange(Intake::ready) != Intake::awaited) return;
+  if (intake_.exchange(Intake::ready) == Intake::awaited) resume();
+}
+
+void Session::resume() {
   if (const auto transport = doorbell_.lock()) transport->resume();
 }
 

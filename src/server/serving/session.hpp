@@ -44,6 +44,10 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   [[nodiscard]] bool is_ready();
   // The core has done with the message.
   void finish_message(protocol::MessageNumber number, const protocol::Disclosure& disclosure);
+  // On a standby: since when its next message has waited, or `never`. For the thread that has that.
+  [[nodiscard]] Time& next_arrived() { return next_arrived_; }
+  // Tells its transport to offer the next message again.
+  void resume();
   void respond();
   void wake() override;
 
@@ -70,6 +74,7 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   const std::weak_ptr<Transport> doorbell_;
   std::shared_ptr<coherence::Holder> holder_;  // Set once, under the latch.
   std::atomic<Intake> intake_ = Intake::ready;
+  Time next_arrived_ = never;
 
   Latch latch_;
   std::shared_ptr<Transport> transport_ STRAKE_GUARDED_BY(latch_);  // Null once it is closed.

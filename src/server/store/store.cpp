@@ -56,7 +56,7 @@ Store::State::State(Disk& the_disk, const StoreOptions& the_options, const Root&
 
 void Store::State::adopt_epoch() {
   epochs = contents.ledger.epochs();
-  appended_commit = contents.last_commit();
+  appended_commit = contents.newest().commit();  // A standby may be applying a group just now.
 }
 
 void Store::State::replay_rest(const Identity& identity) {

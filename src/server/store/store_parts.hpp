@@ -19,8 +19,8 @@ struct StoreParts {
   Maintenance& maintenance;
   // Whether the cleaner lets a small commit in. It needs `space.admitting`.
   std::function<Admission(std::uint64_t redo_bytes, Effect)> throttle;
-  // A member's own epoch has become visible.
-  std::function<void()> on_opened;
+  // Brings Store::epochs() up to date, before a member serves anybody.
+  std::function<void()> adopt_epochs;
 
   const Identity identity = checkpoints.root().identity;
 };

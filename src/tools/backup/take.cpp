@@ -232,16 +232,7 @@ void announce(client::Client& client) {
   client::Work(client).note_backup(protocol::BackupStage::coming);
 }
 
-// So that the server no longer holds its archive to an earlier backup.
-void report_finish(client::Client& client, client::Work& view, protocol::BackupFinished backup) {
-  try {
-    view.note_backup(protocol::BackupStage::finished);
-  } catch (const Error&) {
-    client.note_finished(backup);  // The view has been lost.
-  }
-}
-
-Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
+Taken take_in(client::Client& primary, client::Client& client, Copier& copier, NewFolder& folder) {
   client::Work view(client);
   Manifest manifest{view.inventory(/*credentials=*/true)};
   const protocol::BackupDate date = view.note_backup(protocol::BackupStage::begun);
@@ -266,8 +257,8 @@ Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
   // The server goes on asking for a whole one, and holding its archive to the last.
   if (!copier.left_out().empty()) return {std::move(manifest), copier.left_out()};
   try {
-    report_finish(client, view,
-                  {manifest.inventory.history, manifest.inventory.commit, date.epoch});
+    // It then no longer holds its archive to an earlier backup.
+    primary.note_finished({manifest.inventory.history, manifest.inventory.commit, date.epoch});
   } catch (const Error& error) {
     return {std::move(manifest), {}, error.what()};
   }
@@ -276,14 +267,14 @@ Taken take_in(client::Client& client, Copier& copier, NewFolder& folder) {
 
 }  // namespace
 
-Taken take(client::Client& client, const std::filesystem::path& destination,
-           const OnProgress& progress) {
+Taken take(client::Client& primary, client::Client& source,
+           const std::filesystem::path& destination, const OnProgress& progress) {
   NewFolder folder(destination);
-  Copier copier(client, folder, progress);
+  Copier copier(source, folder, progress);
   for (;;) {
     try {
-      announce(client);
-      return take_in(client, copier, folder);
+      announce(primary);
+      return take_in(primary, source, copier, folder);
     } catch (const SnapshotExpired&) {
       if (!copier.try_again()) {
         throw SnapshotExpired(
@@ -294,7 +285,7 @@ Taken take(client::Client& client, const std::filesystem::path& destination,
       }
       copier.hurry();
     } catch (const Unavailable&) {
-      if (client.timed_out() || !copier.try_again()) throw;
+      if (primary.timed_out() || source.timed_out() || !copier.try_again()) throw;
     }
   }
 }

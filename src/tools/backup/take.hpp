@@ -14,7 +14,9 @@ struct Taken {
 // Copies one committed state of a running server to a new or empty folder, as a view that scans
 // every page. It outlives a lost connection or snapshot. It needs an administrator's connection,
 // and leaves nothing behind if it throws.
-Taken take(client::Client& client, const std::filesystem::path& destination,
-           const OnProgress& progress);
+// All is read through `source`, which may prefer a standby. `primary` is only told of the backup,
+// for its archive, and may be the same.
+Taken take(client::Client& primary, client::Client& source,
+           const std::filesystem::path& destination, const OnProgress& progress);
 
 }  // namespace strake::backup

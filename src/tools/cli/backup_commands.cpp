@@ -113,6 +113,12 @@ void report_aside(Aside aside, std::string_view copy) {
   }
 }
 
+void report_use_of_primary(client::Client& source) {
+  if (!source.has_used_primary()) return;
+  fmt::print(stderr,
+             "strake: for some or all of the time no standby answered, so the primary did\n");
+}
+
 // For the forms of `strake lost` that change the database, each in many commits.
 template <class Steps>
 auto in_many_commits(Steps steps) {
@@ -157,11 +163,13 @@ void report_losses(client::Client& client, bool erase) {
 
 }  // namespace
 
-void take_backup(const Target& target, const std::string& destination) {
+void take_backup(const Target& target, const std::string& destination, bool from_standby) {
   const auto client = open_client(target, "strake backup");
+  const auto source = from_standby ? open_client(target, "strake backup", true) : client;
   const Aside aside = look_aside(*client);
   const auto [manifest, left_out, unreported] =
-      backup::take(*client, destination, ProgressBar("Backing up").listener());
+      backup::take(*client, *source, destination, ProgressBar("Backing up").listener());
+  if (from_standby) report_use_of_primary(*source);
   for (const auto& revision : left_out) {
     fmt::print(stderr, "strake: {}\n", printable(revision.warning()));
   }
@@ -233,7 +241,7 @@ void put_losses_back(const Target& target) {
   write_output("Nothing is set aside\n");
 }
 
-void dump(const Target& target, const std::optional<std::string>& revision) {
+void dump(const Target& target, const std::optional<std::string>& revision, bool from_standby) {
   bool whole = true;
   const auto lost = [&](std::string_view what) {
     whole = false;
@@ -241,8 +249,10 @@ void dump(const Target& target, const std::optional<std::string>& revision) {
   };
   const auto client = open_client(target, "strake dump");
   const std::string omitted = omitted_by_dump(client, net::Url::parse(target.url).account);
-  dump::write_dump(client, revision ? std::optional(Revision{*revision}) : std::nullopt,
+  const auto source = from_standby ? open_client(target, "strake dump", true) : client;
+  dump::write_dump(source, revision ? std::optional(Revision{*revision}) : std::nullopt,
                    write_output, lost, ProgressBar("Dumping").listener());
+  if (from_standby) report_use_of_primary(*source);
   if (!omitted.empty()) {
     fmt::print(stderr, "strake: the dump leaves out {}. A backup keeps them\n", omitted);
   }

@@ -64,9 +64,11 @@ std::chrono::milliseconds Target::timeout() const {
       std::chrono::duration<double>(timeout_seconds));
 }
 
-std::shared_ptr<client::Client> open_client(const Target& target, std::string label) {
-  return api::connect(target.required_url(),
-                      {.timeout = target.timeout(), .label = std::move(label)});
+std::shared_ptr<client::Client> open_client(const Target& target, std::string label,
+                                            bool prefer_standby) {
+  return api::connect(
+      target.required_url(),
+      {.timeout = target.timeout(), .label = std::move(label), .prefer_standby = prefer_standby});
 }
 
 void put(const Target& target, const std::string& name, const std::string& path) {

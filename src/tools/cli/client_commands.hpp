@@ -20,7 +20,8 @@ struct Target {
 };
 
 // For the commands that work beneath the public library.
-[[nodiscard]] std::shared_ptr<client::Client> open_client(const Target& target, std::string label);
+[[nodiscard]] std::shared_ptr<client::Client> open_client(const Target& target, std::string label,
+                                                          bool prefer_standby = false);
 
 void put(const Target& target, const std::string& name, const std::string& path);
 void get(const Target& target, const std::string& name);

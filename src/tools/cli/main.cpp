@@ -53,6 +53,7 @@ struct Arguments {
   std::optional<std::string> until;
   std::vector<std::string> replaced;
   bool trial = false;
+  bool standby = false;
 
   bool erase = false;
   bool put_back = false;
@@ -484,10 +485,15 @@ void add_revision_commands(CLI::App& app, Arguments& args) {
       [&] { revert(args.target, args.name, args.revision.value_or(""), args.in_parts); });
 }
 
+void add_standby_flag(CLI::App& command, Arguments& args) {
+  command.add_flag("--standby", args.standby, "Read from a cluster's standby, if one can answer");
+}
+
 void add_backup_commands(CLI::App& app, Arguments& args) {
   auto& saving = client_command(app, "backup", "Copy one state of a running server", args);
   saving.add_option("DEST", args.path, "A new or empty folder")->required();
-  saving.callback([&] { take_backup(args.target, args.path); });
+  add_standby_flag(saving, args);
+  saving.callback([&] { take_backup(args.target, args.path, args.standby); });
 
   auto& restoring = *app.add_subcommand("restore", "Make a database from a backup");
   restoring.add_option("BACKUP", args.path, "The backup's folder")->required();
@@ -525,7 +531,8 @@ void add_backup_commands(CLI::App& app, Arguments& args) {
       client_command(app, "dump", "Write one state to standard output, as JSON Lines", args);
   dumping.add_option("--revision", args.revision, "This state, and not the present one")
       ->option_text("NAME");
-  dumping.callback([&] { dump(args.target, args.revision); });
+  add_standby_flag(dumping, args);
+  dumping.callback([&] { dump(args.target, args.revision, args.standby); });
 
   auto& loading = *app.add_subcommand("load", "Make a database from a dump");
   loading.add_option("FILE", args.path, "The dump, or - for standard input")->required();

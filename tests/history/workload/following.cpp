@@ -77,7 +77,7 @@ void Worker::watch() {
 }
 
 void Worker::share_snapshot() {
-  view([&](Recording& txn) {
+  view(database_, [&](Recording& txn) {
     if (dice_.percent(70)) steps(txn);
     grapevine_.snapshots.tell(txn.share());
     steps_.think();

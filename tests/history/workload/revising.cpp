@@ -12,7 +12,7 @@ constexpr std::size_t usual_revisions = 4;
 
 std::vector<RevisionInfo> Worker::list_revisions() {
   RevisionCall call{RevisionCall::Kind::list, world_.machine, world_.process, world_.now()};
-  std::vector<RevisionInfo> all = database_.revisions();
+  std::vector<RevisionInfo> all = viewer().revisions();
   call.end = world_.now();
   for (const RevisionInfo& info : all) call.revisions.push_back(info.revision.id);
   world_.record(std::move(call));
@@ -77,12 +77,13 @@ void Worker::read_revision(const RevisionInfo& info, const Body& body) {
     }
     world_.record(std::move(event));
   };
+  Database& source = viewer();
   const auto read = [&](View& view) {
     Recording txn(past, view, world_.now());
     body(txn);
-    if (dice_.percent(10)) grapevine_.snapshots.tell(txn.share());
+    if (&source == &database_ && dice_.percent(10)) grapevine_.snapshots.tell(txn.share());
   };
-  database_.view(read, info.revision);
+  source.view(read, info.revision);
 }
 
 void Worker::compare_revisions(const RevisionInfo& from, const RevisionInfo& to) {
@@ -118,7 +119,7 @@ void Worker::compare_revisions(const RevisionInfo& from, const RevisionInfo& to)
       record_keys(Key::Space::index_key, view.changed_keys(from.revision, *index));
     }
   };
-  database_.view(compare, to.revision);
+  viewer().view(compare, to.revision);
 }
 
 // No client knows the number of the present state. So it reads both, and compares them itself.
@@ -132,7 +133,7 @@ void Worker::compare_with_present(const RevisionInfo& from) {
   std::set<std::pair<ObjectId, Value>> old;
   read_revision(from, [&](Recording& txn) { old = contents(txn); });
   Duration begin = world_.now();
-  database_.view([&](View& view) {
+  viewer().view([&](View& view) {
     Recording txn(world_, view, std::exchange(begin, world_.now()));
     txn.find(steps_.any_fixture().id);  // Perhaps from the cache, with no snapshot yet.
     std::set<ObjectId> listed;

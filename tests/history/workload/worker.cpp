@@ -92,9 +92,9 @@ void Worker::steps(Recording& txn) {
   for (auto left = dice_.between(1, shape_.most_steps); left > 0; --left) steps_.any(txn);
 }
 
-void Worker::view(const Body& body) {
+void Worker::view(Database& source, const Body& body) {
   Duration begin = world_.now();
-  database_.view([&](View& view) {
+  source.view([&](View& view) {
     // A rerun began after the run before it did.
     Recording txn(world_, view, std::exchange(begin, world_.now()));
     body(txn);

@@ -20,6 +20,9 @@ class Worker {
   Worker& operator=(const Worker&) = delete;
   ~Worker() = default;
 
+  // From now on it has about half of its views through this connection, which prefers a standby.
+  void share_views_with(Database& reader) { reader_ = &reader; }
+
   // Runs one transaction, claim or question. False if it failed in a way that a fault or a
   // conflict excuses. Any other error is recorded as a Complaint.
   bool step();
@@ -38,9 +41,13 @@ class Worker {
   [[nodiscard]] std::string label() const;
   [[nodiscard]] static std::optional<Process> process_in(const std::string& text);
 
+  [[nodiscard]] Database& viewer() {
+    return reader_ != nullptr && dice_.percent(50) ? *reader_ : database_;
+  }
   void act();
   void steps(Recording& txn);
-  void view(const Body& body);
+  void view(const Body& body) { view(viewer(), body); }
+  void view(Database& source, const Body& body);
   void update(const Body& body, UpdateOptions options = {});
   void update_once(const Body& body);
   void work_under_claim(Layout::Fixture fixture);
@@ -80,6 +87,7 @@ class Worker {
   void answer(const TransactionId& id, Verdict verdict);
 
   Database& database_;
+  Database* reader_ = nullptr;
   Surroundings world_;
   Grapevine& grapevine_;
   Shape shape_;

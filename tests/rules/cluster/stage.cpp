@@ -125,10 +125,18 @@ Actor& ClusterStage::client(const Node* node) {
   return clients_.emplace_back(world, name);
 }
 
+Actor& ClusterStage::reader(const Node* node, const std::string& kind) {
+  const std::string name = fmt::format("{}-{}", kind, clients_.size());
+  pinned_[name] = node;
+  return clients_.emplace_back(
+      world, name,
+      client::Settings{.cache_bytes = limits::mib, .timeout = 60s, .prefers_standby = true});
+}
+
 void ClusterStage::keep_reading_from(const Node& node) {
-  Actor& reader = client(&node);
-  std::ignore = reader.start([this, &reader] {
-    for (; !ending_; pass(10ms)) reader.exchange();
+  Actor& holder = client(&node);
+  std::ignore = holder.start([this, &holder] {
+    for (; !ending_; pass(10ms)) holder.exchange();
   });
 }
 

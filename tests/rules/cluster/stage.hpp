@@ -88,6 +88,8 @@ class ClusterStage : public testing::Test {
 
   // A new client, which reaches only `node` if one is given.
   Actor& client(const Node* node = nullptr);
+  // Likewise, and it prefers a standby. `kind` begins its name, which decides its account.
+  Actor& reader(const Node* node = nullptr, const std::string& kind = "reader");
   // One that keeps its read lease fresh for as long as `node` will renew it.
   void keep_reading_from(const Node& node);
   // Each by a client that then leaves.

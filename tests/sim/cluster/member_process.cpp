@@ -178,6 +178,7 @@ void MemberProcess::close_store() {
   thread([this] {
     scheduler_.wait_until([this] { return !store_->has_threads(); }, 1h);
     std::exchange(store_, nullptr)->dispose();
+    report_readers_gone();
     post(&Member::on_closed);
   });
 }
@@ -210,6 +211,42 @@ void MemberProcess::end_service() {
   if (!ended_) store_->end_service([this] { post(&Member::on_service_ended); });
 }
 
+void MemberProcess::admit_readers() {
+  if (!ended_) store_->admit_readers();
+}
+
+// A store that is being closed has no thread for that, and they go with it.
+void MemberProcess::dismiss_readers() {
+  dismissing_readers_ = true;
+  if (!store_) return report_readers_gone();
+  store_->dismiss_readers([this] { report_readers_gone(); });
+}
+
+void MemberProcess::report_readers_gone() {
+  if (std::exchange(dismissing_readers_, false)) post(&Member::on_readers_gone);
+}
+
+void MemberProcess::take_hello_of_reader(Connection& connection, const Packet& hello) {
+  const Time arrived = machine().now();
+  const auto gone = std::make_shared<bool>();
+  connection.receivers[to_server] = [gone](Connection&, const Packet&) { *gone = true; };
+  hold_reader(connection, hello, arrived, gone);
+}
+
+void MemberProcess::hold_reader(Connection& connection, const Packet& hello, Time arrived,
+                                const std::shared_ptr<bool>& gone) {
+  if (*gone || ended_) return;
+  if (store() != nullptr && store_->take_reader(connection, hello, arrived)) return;
+  if (serving_ || machine().now() >= arrived + 3s) {
+    dismiss(connection, protocol::Cause::not_primary, "");
+    return connection.send(to_client, {Packet::Kind::close});
+  }
+  post(&Member::on_reader);
+  machine().post(10ms, [self = shared_from_this(), &connection, hello, arrived, gone] {
+    self->hold_reader(connection, hello, arrived, gone);
+  });
+}
+
 void MemberProcess::on_leases_returned(Time last_lost) {
   post([last_lost](Member& member, Time now) { member.on_leases_returned(last_lost, now); });
 }
@@ -229,8 +266,11 @@ void MemberProcess::accept(Connection& connection, int tries_left) {
     const std::string address = primary == status.members.end() ? "" : primary->address.for_clients;
     connection.receivers[to_server] = [self = shared_from_this(), address](Connection& from,
                                                                            const Packet& hello) {
-      if (hello.kind == Packet::Kind::frame)
-        self->hear(decode<protocol::Hello>(hello.frame.bytes()));
+      if (hello.kind == Packet::Kind::frame) {
+        const auto said = decode<protocol::Hello>(hello.frame.bytes());
+        self->hear(said);
+        if (said.prefers_standby) return self->take_hello_of_reader(from, hello);
+      }
       dismiss(from, protocol::Cause::not_primary, address);
       from.send(to_client, {Packet::Kind::close});
     };

@@ -66,8 +66,17 @@ class MemberProcess final : public cluster::Host,
   void resume_serving() override { store_->admit(); }
   void warn_clients(const cluster::Address& heir) override;
   void stop_serving(const std::optional<cluster::Address>& successor) override;
+  std::optional<CommitNumber> visible_commit() override { return store_->visible_commit(); }
+  void admit_readers() override;
+  void confirm(const Confirmation& confirmation) override { store_->confirm(confirmation); }
+  void dismiss_readers() override;
   void give_way_to(const Evidence& quorum) override;
 
+  void take_hello_of_reader(Connection& connection, const Packet& hello);
+  // It is kept waiting for 3 s, unless it hangs up.
+  void hold_reader(Connection& connection, const Packet& hello, Time arrived,
+                   const std::shared_ptr<bool>& gone);
+  void report_readers_gone();
   void thread(Action body);
   void run();
 
@@ -81,6 +90,7 @@ class MemberProcess final : public cluster::Host,
   Signal posted_;
   cluster::Report report_{.role = cluster::Role::recovering};
   bool serving_ = false;
+  bool dismissing_readers_ = false;
   Term served_term_;
   unsigned threads_ = 0;
   bool ended_ = false;

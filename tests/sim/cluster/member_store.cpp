@@ -1,7 +1,9 @@
 #include "sim/cluster/member_store.hpp"
 
 #include "base/codec.hpp"
+#include "serving/confirmations.hpp"
 #include "sim/cluster/member_process.hpp"
+#include "store/replica/replica.hpp"
 
 namespace strake::sim {
 
@@ -47,6 +49,70 @@ void MemberStore::start_serving() {
     admit();
   };
   owner_.options().follower ? thread(begin) : begin();
+}
+
+std::optional<CommitNumber> MemberStore::visible_commit() {
+  if (!served_ || stopped_ || ended()) return std::nullopt;
+  return service().visible_commit();
+}
+
+void MemberStore::admit_readers() {
+  readers_ = Readers::starting;
+  thread([this] {
+    store_->replica().prepare_for_readers();
+    serve(/*on_standby=*/true);
+    readers_ = Readers::served;
+    on_followed();
+  });
+}
+
+void MemberStore::on_followed() {
+  has_followed_ = true;
+  if (!has_readers() || std::exchange(catching_up_, true)) return;
+  hand_over([this] {
+    while (std::exchange(has_followed_, false)) {
+      service().on_followed(store_->replica().log().followed().take());
+    }
+    catching_up_ = false;
+  });
+}
+
+void MemberStore::ask_primary() { owner_.post(&Member::on_reader); }
+
+void MemberStore::confirm(const Confirmation& confirmation) {
+  if (!has_readers()) return;
+  hand_over([this, confirmation] { service().confirmations().on_answer(confirmation); });
+}
+
+bool MemberStore::take_reader(Connection& connection, const Packet& hello, Time arrived) {
+  if (!has_readers() || !service().confirmations().cover(arrived)) return false;
+  adopt(connection);
+  Connection::Receiver& receiver = connection.receivers[to_server];
+  // Its socket goes with this service.
+  receiver = [socket = std::move(receiver), open = std::weak_ptr(readers_open_)](
+                 Connection& from, const Packet& packet) {
+    if (!open.expired()) socket(from, packet);
+  };
+  receiver(connection, hello);
+  return true;
+}
+
+void MemberStore::dismiss_readers(Action done) {
+  thread([this, done = std::move(done)] {
+    while (readers_ == Readers::starting) rest(100us);
+    readers_ = Readers::leaving;
+    readers_open_ = std::make_shared<bool>();
+    hang_up_on_readers();
+    stop_service();
+    store_->replica().log().followed().close();
+    readers_ = Readers::none;
+    catching_up_ = false;
+    done();
+  });
+}
+
+void MemberStore::hang_up_on_readers() {
+  each_connection([](Connection& reader) { reader.send(to_client, {Packet::Kind::close}); });
 }
 
 void MemberStore::accept_client(Connection& connection) {
@@ -125,6 +191,7 @@ void MemberStore::dispose() {
 
 void MemberStore::hang_up() {
   stopped_ = true;
+  if (has_readers()) hang_up_on_readers();
   for (const Client& client : clients_) {
     if (!client.is_over) client.connection->send(to_client, {Packet::Kind::close});
   }

@@ -20,6 +20,7 @@ Plan draw_cluster_plan(Dice& dice, std::uint64_t seed) {
   plan.fault_interval = dice.scale(200ms, 4s);
   plan.longest_fault = dice.scale(500ms, 6s);
   plan.faults = {Fault::crash_server};  // So that the crew outwaits claims.
+  plan.reads_from_standbys = seed % 3 == 1;
   return plan;
 }
 

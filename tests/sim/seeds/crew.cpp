@@ -48,6 +48,17 @@ void Crew::kill(Workstation& station) {
   world_.kill(station, world_.scheduler().dice().percent(50));
 }
 
+std::shared_ptr<Database> Crew::connect(Workstation& station, const client::Settings& settings) {
+  while (!station.dead && has_work()) {
+    try {
+      return std::make_shared<Database>(world_.connect(station, settings));
+    } catch (const Unavailable& error) {
+      world_.scheduler().trace("{} cannot connect: {}", station.machine.name(), error.what());
+    }
+  }
+  return nullptr;
+}
+
 void Crew::run_process(Workstation& station) {
   Scheduler& scheduler = world_.scheduler();
   Dice& dice = scheduler.dice();
@@ -55,30 +66,29 @@ void Crew::run_process(Workstation& station) {
       .cache_bytes = dice.percent(50) ? dice.scale(1, 64 * limits::kib) : 4 * limits::mib,
       .timeout = dice.percent(50) ? dice.scale(300ms, 5s) : 30s};
   if (plan_.shape.shelf > 0) settings.account = station.machine.name();
-  std::shared_ptr<Database> database;
-  while (!database && !station.dead && has_work()) {
-    try {
-      database = std::make_shared<Database>(world_.connect(station, settings));
-    } catch (const Unavailable& error) {
-      scheduler.trace("{} cannot connect: {}", station.machine.name(), error.what());
-    }
-  }
+  std::shared_ptr<Database> database = connect(station, settings);
+  settings.prefers_standby = true;
+  std::shared_ptr<Database> reader =
+      plan_.reads_from_standbys ? connect(station, settings) : nullptr;
   for (auto left = database ? dice.between(1, plan_.most_threads) : 0; left > 0; --left) {
     ++busy_;
     ++running_;
-    scheduler.spawn(station.machine, [this, &station, database, settings]() mutable {
-      run_thread(station, *database, settings.timeout);
+    scheduler.spawn(station.machine, [this, &station, database, reader, settings]() mutable {
+      run_thread(station, *database, reader.get(), settings.timeout);
       database.reset();
+      reader.reset();
       --running_;
     });
   }
   --busy_;
 }
 
-void Crew::run_thread(Workstation& station, Database& database, Duration timeout) {
+void Crew::run_thread(Workstation& station, Database& database, Database* reader,
+                      Duration timeout) {
   Scheduler& scheduler = world_.scheduler();
   const history::Surroundings world = surroundings(station);
   history::Worker worker(database, world, grapevine_, plan_.shape, scheduler.dice().next());
+  if (reader != nullptr) worker.share_views_with(*reader);
   while (!station.dead && has_work()) {
     --left_;
     worker.step();

@@ -28,8 +28,11 @@ class Crew {
   [[nodiscard]] history::History& history() { return history_; }
 
  private:
+  // Null if the work is over first.
+  [[nodiscard]] std::shared_ptr<Database> connect(Workstation& station,
+                                                  const client::Settings& settings);
   void run_process(Workstation& station);
-  void run_thread(Workstation& station, Database& database, Duration timeout);
+  void run_thread(Workstation& station, Database& database, Database* reader, Duration timeout);
   void end_silence(history::Process process);
 
   World& world_;

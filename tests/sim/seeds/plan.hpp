@@ -40,8 +40,9 @@ struct Plan {
   std::uint64_t preemption_odds = 0;
   Duration longest_preemption{};
   unsigned clients = 0;
-  unsigned most_threads = 0;  // In each.
-  unsigned transactions = 0;  // In all, while faults last.
+  unsigned most_threads = 0;         // In each.
+  unsigned transactions = 0;         // In all, while faults last.
+  bool reads_from_standbys = false;  // Each process then has a second connection.
   Ending ending = Ending::none;
 };
 

@@ -34,7 +34,8 @@ const char* strake_version() { return STRAKE_VERSION; }
 strake_code strake_connect(const char* url, const strake_options* options, strake_db** db) {
   return give(db, [&](Call& call) {
     const strake_options given = to_options(options);
-    Options chosen{.label = std::string(or_empty(given.label))};
+    Options chosen{.label = std::string(or_empty(given.label)),
+                   .prefer_standby = given.prefer_standby != 0};
     if (given.cache_bytes != 0) chosen.cache_bytes = given.cache_bytes;
     if (given.timeout_ms != 0) chosen.timeout = to_milliseconds(given.timeout_ms);
     call.throw_if_cancelled();

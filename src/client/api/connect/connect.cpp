@@ -20,7 +20,8 @@ std::shared_ptr<client::Client> api::connect(std::string_view url, Options optio
                                                      .cache_bytes = options.cache_bytes,
                                                      .timeout = std::min(options.timeout, longest),
                                                      .addresses = std::move(dialed.addresses),
-                                                     .cluster = dialed.cluster});
+                                                     .cluster = dialed.cluster,
+                                                     .prefers_standby = options.prefer_standby});
   return tree::Rebalancer::employ(std::move(client), [](std::function<void()> body) {
     return net::start_thread("strake-upkeep", std::move(body));
   });

@@ -37,7 +37,9 @@ class FailureDetector {
   [[nodiscard]] bool aroused(Time now) const {
     return silent_since_ != never && now - silent_since_ >= patience_ + 2 * round_trip_;
   }
-  // Before this, neither of those is true.
+  // Whether it has been silent for longer than a standby that is alive keeps its readers waiting.
+  [[nodiscard]] bool despairs(Time now) const { return aroused(now - standbys_patience); }
+  // Before this, none of those is true.
   [[nodiscard]] Time next_tick() const {
     return silent_since_ == never ? never : silent_since_ + ping_after + round_trip_;
   }
@@ -47,6 +49,7 @@ class FailureDetector {
   // Longer than a primary stalls for a dead standby, and over well before a successor may serve.
   static constexpr Duration least_patience = std::chrono::milliseconds(350);
   static constexpr Duration spread = std::chrono::milliseconds(200);
+  static constexpr Duration standbys_patience = std::chrono::seconds(2);
 
   Duration patience_;
   // The shortest so far. It has a limit, since the only answers may have waited for a lock.

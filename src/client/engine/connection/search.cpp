@@ -27,6 +27,8 @@ constexpr Duration longest_pause_after_redirect = 400ms;
 constexpr Duration failures_remembered = 5s;
 // How long the other addresses have to show a cluster, after a premature welcome.
 constexpr Duration clusters_head_start = 2s;
+// How long the standbys have to answer, after the primary has.
+constexpr Duration standbys_head_start = 2s;
 constexpr std::size_t most_servers = 16;
 
 }  // namespace
@@ -141,8 +143,15 @@ bool Search::is_premature(Attempt attempt, Time now) {
   return now < cluster_given_up_ && std::ranges::any_of(servers_, may_serve);
 }
 
+bool Search::awaits_standby(Attempt attempt, Time now) {
+  if (server_of(attempt).serves_alone) return false;
+  if (now - failures_remembered > standbys_given_up_)
+    standbys_given_up_ = now + standbys_head_start;
+  return now < standbys_given_up_;
+}
+
 Time Search::on_welcome(Attempt attempt) {
-  cluster_given_up_ = Time::min();
+  standbys_given_up_ = cluster_given_up_ = Time::min();
   const Server& chosen = server_of(attempt);
   const bool fits = chosen.said.lineage.replaced.size() <= protocol::most_listed_generations;
   lineage_ = fits ? chosen.said : protocol::SignedLineage();

@@ -22,6 +22,7 @@ namespace strake::client {
 //    cluster serves.
 // 7. A server that serves alone may be an old copy. It gets the first session only once the URL's
 //    other addresses have been asked, and none if a generation there replaces it.
+// 8. A client that prefers a standby takes the primary only once the others have had their time.
 class Search {
  public:
   using Attempt = Link::Attempt;
@@ -43,6 +44,8 @@ class Search {
   [[nodiscard]] std::optional<std::string> objection_to(Attempt attempt);
   // Whether other addresses must answer first, for rule 6 or 7.
   [[nodiscard]] bool is_premature(Attempt attempt, Time now);
+  // Whether to pass over the primary that welcomes this attempt, for rule 8.
+  [[nodiscard]] bool awaits_standby(Attempt attempt, Time now);
   // It is the session's from now on, and all others end. Gives the time of its Hello.
   [[nodiscard]] Time on_welcome(Attempt attempt);
   // These two may be called again if they throw. The second is for the session's attempt or, if
@@ -95,7 +98,8 @@ class Search {
   std::optional<Generation> generation_;
   bool knows_of_cluster_;
   protocol::SignedLineage lineage_;
-  Time cluster_given_up_ = Time::min();  // Set by a premature welcome.
+  Time cluster_given_up_ = Time::min();   // Set by a premature welcome.
+  Time standbys_given_up_ = Time::min();  // Set by the primary's first welcome.
   Attempt last_attempt_ = 0;
   Attempt session_ = 0;
   Attempt anticipated_ = 0;

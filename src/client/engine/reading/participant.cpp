@@ -27,6 +27,7 @@ void keep_as_spare(Table& table, Table& spare) {
 
 Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
     : client_(client), is_view_(!begin) {
+  if (begin) client.require_more_than_views();
   Lock lock(client.mutex_);
   if (!client.connected()) client.await_session(lock, client.deadline());
   Session& session = client.current_->session;
@@ -145,6 +146,7 @@ void Participant::enclose_during(const std::function<void()>& inner) {
 }
 
 protocol::SnapshotName Participant::share() {
+  client_.require_more_than_views();
   Lock lock(client_.mutex_);
   raise_failure();
   if (!footprint_.snapshot) await(lock, *ask(protocol::Ping{}));  // C4

@@ -28,7 +28,8 @@ void append(std::vector<PageRun>& runs, PageRun run) {
 
 }  // namespace
 
-Occupancy::Occupancy(SpaceMap& space, Store& store) : space_(space), store_(store) {
+Occupancy::Occupancy(SpaceMap& space, Store& store, bool hears_of_commits)
+    : space_(space), store_(store), hears_of_commits_(hears_of_commits) {
   for (ExtentIndex index = 0; index < space.all().size(); ++index) {
     if (is_system(space[index].file)) continue;
     marks_of(index).roomy = ~Pages() >> (extent_pages - space[index].pages);
@@ -85,7 +86,7 @@ protocol::PageList Occupancy::list(FileId file, CommitNumber state) {
   std::size_t budget = most_gauged;
   for (const ExtentIndex index : space_.extents_of(file)) {
     const PageRun all{index * extent_pages, space_[index].pages};
-    if (marks_of(index).occupied.count() == all.count) {
+    if (!hears_of_commits_ || marks_of(index).occupied.count() == all.count) {
       append(list.runs, all);
       continue;
     }

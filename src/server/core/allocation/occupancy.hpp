@@ -16,7 +16,8 @@ namespace strake::core {
 // 2. A vacancy is a hint: it comes with new serials, so filling one twice only makes a large page.
 class Occupancy {
  public:
-  Occupancy(SpaceMap& space, Store& store);
+  // Unless it `hears_of_commits`, it calls no page empty.
+  Occupancy(SpaceMap& space, Store& store, bool hears_of_commits = true);
 
   // Call before the commit becomes visible.
   void on_commit(const PageRedo& redo);
@@ -50,6 +51,7 @@ class Occupancy {
 
   SpaceMap& space_;
   Store& store_;
+  const bool hears_of_commits_;
   std::vector<Marks> marks_;                        // By extent.
   std::set<std::pair<FileId, ExtentIndex>> roomy_;  // Those with any such page.
   std::map<std::pair<std::uint64_t, FileId>, std::vector<PageId>> held_;  // By session.

@@ -33,6 +33,11 @@ bool SpaceMap::issued(const PageRedo& redo) const {
   return strake::issued(extents_, object_id(redo.page, redo.objects.ranges().back().last));
 }
 
+void SpaceMap::follow(ExtentIndex index, const Extent& extent) {
+  if (!exists(index)) add_extent(extent.file);
+  extents_.at(index) = extent;
+}
+
 FileId SpaceMap::add_extent(std::optional<FileId> file) {
   const auto index = static_cast<ExtentIndex>(extents_.size());
   const Serial origin = id_origin(extents_);

@@ -33,6 +33,8 @@ class SpaceMap {
   // The first of fresh_serials that are new to every page of the extent. The last quarter of its
   // serials is kept for take_serials().
   [[nodiscard]] std::optional<Serial> take_serials_to_refill(ExtentIndex index);
+  // On a standby: the primary has handed these out.
+  void follow(ExtentIndex index, const Extent& extent);
 
  private:
   FileId add_extent(std::optional<FileId> file);

@@ -152,10 +152,12 @@ void require_sound(const protocol::CheckOutTerms& terms, bool has_redo) {
 
 CheckOuts::CheckOuts(CheckOutTable& table, Store& store, const Sessions& sessions,
                      const SpaceMap& space, const ClaimTable& claims)
-    : table_(table), store_(store), sessions_(sessions), space_(space), claims_(claims) {
-  if (store.head(check_out_page) == 0) return;
+    : table_(table), store_(store), sessions_(sessions), space_(space), claims_(claims) {}
+
+void CheckOuts::recover() {
+  if (store_.head(check_out_page) == 0) return;
   try {
-    load(store.read(check_out_page, store.newest(), /*bulk=*/false));
+    load(store_.read(check_out_page, store_.newest(), /*bulk=*/false));
   } catch (const std::runtime_error& error) {
     unreadable_ = error.what();
   }

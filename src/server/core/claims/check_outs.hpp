@@ -21,6 +21,8 @@ class CheckOuts {
  public:
   CheckOuts(CheckOutTable& table, Store& store, const Sessions& sessions, const SpaceMap& space,
             const ClaimTable& claims);
+  // Reads them from the store, before any other call.
+  void recover();
 
   // Call it anew at each try at the log. Nothing if check-outs do not settle the matter. A change
   // that is granted has been given its redo, which the store has admitted.

@@ -6,6 +6,13 @@
 
 namespace strake::core {
 
+Failure farewell_for(const AccountRecord& record) {
+  if (std::holds_alternative<AccountRevoked>(record.change)) {
+    return {Cause::denied, "the account has been revoked; ask the administrator for a new URL"};
+  }
+  return {Cause::unavailable, "the account has lost a right, which ends its sessions"};
+}
+
 void AccountChanger::begin(AccountRecord record, std::vector<std::string> losers,
                            std::span<Session* const> ended, Done done) {
   check(!change_, "accounts change one at a time");
@@ -27,11 +34,7 @@ void AccountChanger::on_forced(LogPosition through) {
   if (!change_) return;
   if (!change_->position) return try_to_append(*change_);
   if (*change_->position > through) return;
-  const Failure farewell =
-      std::holds_alternative<AccountRevoked>(change_->record.change)
-          ? Failure{Cause::denied,
-                    "the account has been revoked; ask the administrator for a new URL"}
-          : Failure{Cause::unavailable, "the account has lost a right, which ends its sessions"};
+  const Failure farewell = farewell_for(change_->record);
   for (const auto& [holder, responder] : change_->ended) {
     sessions_.hang_up(holder->mailbox, responder, farewell);
   }

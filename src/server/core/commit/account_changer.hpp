@@ -5,6 +5,9 @@
 
 namespace strake::core {
 
+// Why the sessions that the record ends do so.
+[[nodiscard]] Failure farewell_for(const AccountRecord& record);
+
 // Takes one change of the accounts at a time to the log. A record follows every commit of the
 // accounts that it revokes or takes a right from. Their sessions have ended by then, but are told
 // why only once it is durable.

@@ -16,7 +16,7 @@ class Publisher {
         watches_(watches),
         occupancy_(occupancy),
         history_signer_(settings, store) {
-    advance(store.newest());
+    settings.on_standby ? show(store.newest()) : advance(store.newest());
   }
 
   // The notifier has told the caches.
@@ -30,6 +30,14 @@ class Publisher {
     witness_ = history_signer_.attest(state.commit());
     visible_.advance(std::move(state), {witness_.commit, witness_.signature});
   }
+
+  // A standby shows its states outside the core, from one thread at a time. The core then catches
+  // up with them before it answers anybody.
+  void show(Snapshot state) const {
+    const protocol::Witness witness = history_signer_.attest(state.commit());
+    visible_.show(std::move(state), {witness.commit, witness.signature});
+  }
+  void catch_up() { witness_ = history_signer_.attest(visible_.heading().commit); }
 
   // So that a writer's acknowledgement carries the news of its own commit.
   void send_news(SessionId writer) { watches_.send_news(writer); }

@@ -19,6 +19,8 @@ struct Settings {
   std::string tls_key{};    // Secret, and the same in every generation.
   Lineage lineage{};
   std::function<bool()> is_serving_quorum{};  // As in CopyState. Never, if it is empty.
+  // Whether the store follows a primary's log. Only sessions that prefer a standby then open.
+  bool on_standby = false;
 
   Duration read_lease = 500ms;
   Duration session_lease = 8s;

@@ -25,16 +25,13 @@ void answer(const Exchange& exchange, protocol::NoteBackup note) {
   if (!exchange.is_administrator()) return exchange.reply(only_administrators());
   const auto state = session.mailbox().view(note.key);
   if (!state) return exchange.reply(Exchange::lost());
-  const CommitNumber commit = state->commit();
-  const std::uint64_t epoch = epoch_of(commit, core.store.epochs());
+  const std::uint64_t epoch = epoch_of(state->commit(), core.store.epochs());
   core.sessions.reply_with(requester,
-                           [note, commit, epoch](Store& /*unused*/, HostServices* host_services) {
+                           [note, epoch](Store& /*unused*/, HostServices* host_services) {
                              if (host_services == nullptr) return protocol::BackupDate{epoch};
                              const protocol::BackupDate date{epoch, host_services->time_of_day()};
                              if (note.stage == protocol::BackupStage::coming)
                                host_services->before_backup();
-                             if (note.stage == protocol::BackupStage::finished)
-                               host_services->on_backup(commit);
                              return date;
                            });
 }

@@ -14,6 +14,9 @@ class Authority {
   // Gives the accounts that the record revokes or takes a right from, sorted. Their sessions must
   // end.
   [[nodiscard]] std::vector<std::string> take(const AccountRecord& record);
+  [[nodiscard]] bool has_taken(const AccountRecord& record) const {
+    return record.revision <= accounts_.revision;
+  }
   // Any thread may use them.
   [[nodiscard]] CatalogueNames& names() { return names_; }
 

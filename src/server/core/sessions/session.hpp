@@ -73,6 +73,7 @@ struct Session {
   std::weak_ptr<Responder> responder;
   std::optional<std::uint64_t> identity;  // Its client's secret.
   bool open = true;
+  bool only_reads = false;  // It prefers a standby, and gets no more than one could give.
   Duration round_trip = Duration::max();  // The shortest that either end has seen.
 
   Mailbox::Summary summary;  // As its latest message reached the core.

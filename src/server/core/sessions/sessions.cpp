@@ -19,7 +19,8 @@ Session& Sessions::open(Peer peer, const protocol::Hello& hello, std::weak_ptr<R
                                               .label = hello.label,
                                               .release = hello.release,
                                               .holder = std::move(holder),
-                                              .responder = std::move(responder)});
+                                              .responder = std::move(responder),
+                                              .only_reads = hello.prefers_standby});
   connected_[last_id_] = session.get();
   by_account_[{session->peer.role, session->peer.account}].insert(session.get());
   return *session;

@@ -80,6 +80,7 @@ MemberHost::MemberHost(const MemberResources& resources, MemberFile file, Routin
       jobs_({"strake-copy", most_job_threads}) {
   routing.visit([this](Routing::State& route) {
     route.on_unserved = std::bind_front(&MemberHost::hear, this);
+    route.on_reader = [this] { tell(&Member::on_reader); };
     route.on_admitted = std::bind_front(&MemberHost::on_admitted, this);
   });
 }

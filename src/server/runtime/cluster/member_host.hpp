@@ -66,6 +66,10 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void stop_serving(const std::optional<cluster::Address>& successor) override {
     store_.stop_serving(successor);
   }
+  std::optional<CommitNumber> visible_commit() override { return store_.visible_commit(); }
+  void admit_readers() override { store_.admit_readers(); }
+  void confirm(const Confirmation& confirmation) override { store_.confirm(confirmation); }
+  void dismiss_readers() override { store_.dismiss_readers(); }
   void give_way_to(const Evidence& quorum) override;
 
   [[nodiscard]] bool holds() const override { return member_->may_serve(LeaseClock::now()); }

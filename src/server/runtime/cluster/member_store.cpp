@@ -23,8 +23,12 @@ MemberStore::MemberStore(const MemberResources& resources, AsMember how,
     const MutexLock lock(publishing_);
     if (ServiceHost* const served = served_by_) served->on_forced(std::move(forced));
   };
+  const auto on_followed = [this] {
+    const MutexLock lock(publishing_);
+    if (readers_) readers_->catch_up();
+  };
   threads_ = std::make_unique<StoreThreads>(store_, publish, new_health(), resources.anchor,
-                                            resources.alarm);
+                                            resources.alarm, on_followed);
 }
 
 std::shared_ptr<ServerHealth> MemberStore::new_health() const {
@@ -99,7 +103,30 @@ void MemberStore::end_service() {
   follow_archive();
 }
 
+ReaderService& MemberStore::admit_readers(std::function<void()> ask_primary) {
+  core::Settings settings =
+      core_settings(resources_.folder.keys(), resources_.lineage, resources_.options.store);
+  settings.on_standby = true;
+  settings.is_serving_quorum = [] { return true; };  // Its primary has confirmed each Hello.
+  store_.replica().prepare_for_readers();
+  auto readers = std::make_unique<ReaderService>(
+      std::move(settings), pool_bytes(resources_.options.store), store_,
+      ServiceHost::Dependencies{resources_.workers, [] {}, *server_health(), resources_.alarm,
+                                nullptr, std::move(ask_primary)});
+  const MutexLock lock(publishing_);
+  readers_ = std::move(readers);
+  readers_->catch_up();
+  return *readers_;
+}
+
+std::unique_ptr<ReaderService> MemberStore::withdraw_readers() {
+  const MutexLock lock(publishing_);
+  store_.replica().log().followed().close();
+  return std::move(readers_);
+}
+
 void MemberStore::stop() {
+  std::ignore = withdraw_readers();
   if (service_) service_->drain();
   account_service_.reset();
   leave_archive();

@@ -2,6 +2,7 @@
 #include "runtime/accounts/account_service.hpp"
 #include "runtime/archive/archiver.hpp"
 #include "runtime/cluster/archive_posts.hpp"
+#include "runtime/cluster/reader_service.hpp"
 #include "runtime/serve.hpp"
 #include "runtime/store_threads.hpp"
 #include "store/as_member.hpp"
@@ -52,6 +53,9 @@ class MemberStore {
   void withdraw_service();
   // After that, destroys it, and leaves the store as a standby's.
   void end_service();
+  // For a standby. It has that service until the second is called, and gives it up to be destroyed.
+  ReaderService& admit_readers(std::function<void()> ask_primary);
+  [[nodiscard]] std::unique_ptr<ReaderService> withdraw_readers();
   // Ends every thread that uses the store.
   void stop();
 
@@ -67,6 +71,7 @@ class MemberStore {
   std::unique_ptr<ServiceHost> service_;
   Mutex publishing_;
   std::atomic<ServiceHost*> served_by_ = nullptr;
+  std::unique_ptr<ReaderService> readers_ STRAKE_GUARDED_BY(publishing_);
   std::unique_ptr<StoreThreads> threads_;
   std::unique_ptr<AccountService> account_service_;
 };

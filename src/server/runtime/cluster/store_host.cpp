@@ -6,6 +6,7 @@
 #include "core/sessions/history_signer.hpp"
 #include "core/status.hpp"
 #include "net/crypto.hpp"
+#include "serving/confirmations.hpp"
 #include "store/replica/replica.hpp"
 
 namespace strake::server {
@@ -87,6 +88,7 @@ void StoreHost::await_first_opening() {
 void StoreHost::close() {
   in_turn([this] {
     dismiss_clients();
+    end_readers_service();
     MutexLock lock(mutex_);
     auto closing = std::move(open_);
     if (closing) last_accounts_ = closing->store().accounts();
@@ -104,6 +106,8 @@ void StoreHost::start_serving(MemberStore::OnClaimed on_claimed) {
       route.account_service = opened()->account_service();
     });
     listener_.look_again();
+    const MutexLock lock(answering_);
+    primarys_service_ = service();
   });
 }
 
@@ -157,7 +161,56 @@ void StoreHost::end_service() {
   });
 }
 
+std::optional<CommitNumber> StoreHost::visible_commit() {
+  const MutexLock lock(answering_);
+  if (primarys_service_ == nullptr || !primarys_service_->may_serve()) return std::nullopt;
+  return primarys_service_->visible_commit();
+}
+
+void StoreHost::admit_readers() {
+  in_turn([this] {
+    route_readers_to(&opened()->admit_readers([this] { owner_.tell(&Member::on_reader); }));
+  });
+}
+
+void StoreHost::confirm(const Confirmation& confirmation) {
+  const MutexLock lock(answering_);
+  if (readers_service_ != nullptr) readers_service_->confirmations().on_answer(confirmation);
+}
+
+void StoreHost::dismiss_readers() {
+  in_turn([this] {
+    end_readers_service();
+    owner_.tell(&Member::on_readers_gone);
+  });
+}
+
+void StoreHost::route_readers_to(ReaderService* readers) {
+  ServiceHost* const host = readers != nullptr ? &readers->host() : nullptr;
+  {
+    const MutexLock in_use(mutex_);  // Its holders use the service.
+    const MutexLock lock(answering_);
+    readers_service_ = host;
+  }
+  routing_.visit([&](Routing::State& route) {
+    route.readers_host = host;
+    route.readers_accounts = readers != nullptr ? &readers->accounts() : nullptr;
+  });
+  listener_.look_again();
+}
+
+void StoreHost::end_readers_service() {
+  route_readers_to(nullptr);
+  if (const auto readers = opened() != nullptr ? opened()->withdraw_readers() : nullptr) {
+    readers->host().dismiss_all({Cause::unavailable, "this standby no longer serves readers"});
+  }
+}
+
 void StoreHost::stop_admitting() {
+  {
+    const MutexLock lock(answering_);
+    primarys_service_ = nullptr;
+  }
   routing_.visit([](Routing::State& route) {
     route.host = nullptr;
     route.account_service = nullptr;
@@ -248,7 +301,11 @@ std::optional<std::string> StoreHost::status_json() {
     core::HostReport host = open_->server_health()->report();
     if (resources_.archive->place())
       host.archive = core::HostReport::Archive();  // For the log that it keeps.
-    return report.to_json(as_standby(store.status()), host);
+    MutexLock finding(answering_);
+    ServiceHost* const readers = readers_service_;
+    finding.unlock();
+    const auto of_readers = readers != nullptr ? readers->report(3s) : nullptr;
+    return (of_readers ? *of_readers : report).to_json(as_standby(store.status()), host);
   }
   core::HostReport host;
   owner_.add_to(host);
@@ -259,6 +316,7 @@ void StoreHost::stop() {
   steps_.stop();
   route_changes_.stop();
   dismiss_clients();
+  end_readers_service();
   if (opened()) opened()->stop();
 }
 

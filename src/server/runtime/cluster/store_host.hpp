@@ -33,6 +33,10 @@ class StoreHost {
   void warn_clients(const cluster::Address& heir);
   void stop_serving(const std::optional<cluster::Address>& successor);
   void end_service();
+  [[nodiscard]] std::optional<CommitNumber> visible_commit();
+  void admit_readers();
+  void confirm(const Confirmation& confirmation);
+  void dismiss_readers();
   // As in Links::Events. Only while it serves.
   [[nodiscard]] std::optional<protocol::Hello> challenge(
       std::span<const OldLogin> old_logins) const;
@@ -65,6 +69,8 @@ class StoreHost {
   void heed_anchor(std::uint64_t history, const LogOutline& log);
   void stop_admitting();
   void dismiss_clients();
+  void route_readers_to(ReaderService* readers);
+  void end_readers_service();
   // `open_` without the mutex. Only steps change it, so this is for them, for the member's thread
   // while it knows the store to be open, and for anyone after stop().
   [[nodiscard]] MemberStore* opened() const STRAKE_UNCHECKED { return open_.get(); }
@@ -85,6 +91,11 @@ class StoreHost {
   bool tried_to_open_ STRAKE_GUARDED_BY(mutex_) = false;
   std::condition_variable tried_;
   const Time started_ = LeaseClock::now();
+
+  // The services that the member's thread may call, so nobody waits while they hold this.
+  Mutex answering_;
+  ServiceHost* primarys_service_ STRAKE_GUARDED_BY(answering_) = nullptr;
+  ServiceHost* readers_service_ STRAKE_GUARDED_BY(answering_) = nullptr;
 
   JobPool steps_{{"strake-store"}};
   // Clients are sent on even while a step waits for a frozen disk.

@@ -199,6 +199,7 @@ void Connection::read(Reasons reasons) {
 void Connection::serve_messages(bool behind, bool crowded) {
   for (std::size_t served = 0; !ending_ && has_next() && host_.may_serve(); ++served) {
     if (!host_.service_.is_ready_for(*session_)) return;
+    if (!host_.service_.may_act_on_next(*session_)) return;
     const bool fresh = fresh_work_.includes(*next_) && crowded;
     const bool long_one = fresh || gives_way(*next_);
     if (served == messages_per_turn || (long_one && (!behind || served > 0))) {

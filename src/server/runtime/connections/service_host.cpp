@@ -6,6 +6,7 @@
 #include "folder/errors.hpp"
 #include "runtime/connections/complaints.hpp"
 #include "runtime/connections/connection.hpp"
+#include "store/replica/followed_log.hpp"
 
 namespace strake::server {
 namespace {
@@ -25,6 +26,7 @@ ServiceHost::ServiceHost(core::Settings settings, std::size_t pool_bytes, Store&
       server_health_(dependencies.server_health),
       alarm_(dependencies.alarm),
       primary_lease_(dependencies.primary_lease),
+      ask_primary_(dependencies.ask_primary),
       pool_(pool_bytes),
       readers_(store),
       timer_(Timer::start(workers_,
@@ -123,13 +125,22 @@ void ServiceHost::on_forced(Forced forced) {
   use_service([&] { service_.on_forced(std::move(forced)); });
 }
 
-std::optional<std::string> ServiceHost::status(Duration patience) {
+void ServiceHost::on_followed(Followed followed) {
+  use_service([&] { service_.on_followed(std::move(followed)); });
+}
+
+std::shared_ptr<const core::Report> ServiceHost::report(Duration patience) {
   const auto promise = std::make_shared<std::promise<std::shared_ptr<const core::Report>>>();
   auto report = promise->get_future();
   defer({.kind = serving::Job::Kind::inquiry,
          .run = [this, promise](const auto& /*turn*/) { promise->set_value(service_.report()); }});
-  if (report.wait_for(patience) != std::future_status::ready) return std::nullopt;
-  return report.get()->to_json(store_.status(), server_health_.report());
+  return report.wait_for(patience) == std::future_status::ready ? report.get() : nullptr;
+}
+
+std::optional<std::string> ServiceHost::status(Duration patience) {
+  const auto answer = report(patience);
+  if (!answer) return std::nullopt;
+  return answer->to_json(store_.status(), server_health_.report());
 }
 
 void ServiceHost::halt(const std::string& reason) {

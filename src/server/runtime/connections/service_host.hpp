@@ -39,6 +39,7 @@ class ServiceHost final : private serving::Host {
     ServerHealth& server_health;
     Alarm& alarm;
     PrimaryLease* primary_lease = nullptr;  // For a member of a cluster.
+    std::function<void()> ask_primary{};    // For a standby.
   };
 
   // Messages on their way in or out share a pool of `pool_bytes`.
@@ -57,7 +58,12 @@ class ServiceHost final : private serving::Host {
   void change_accounts(AccountRecord record, std::function<void(Admission)> done);
   [[nodiscard]] core::CatalogueNames& names() { return service_.names(); }
   void on_forced(Forced forced);
-  // As JSON. Nothing if the core has not answered in that time.
+  // These three are as the service's.
+  void on_followed(Followed followed);
+  [[nodiscard]] serving::Confirmations& confirmations() { return service_.confirmations(); }
+  [[nodiscard]] CommitNumber visible_commit() const { return service_.visible_commit(); }
+  // Nothing if the core has not answered in that time. The second is as JSON.
+  [[nodiscard]] std::shared_ptr<const core::Report> report(Duration patience);
   [[nodiscard]] std::optional<std::string> status(Duration patience);
   // Acts on no more messages. Commits that are in the log are still acknowledged.
   void drain() { draining_ = true; }
@@ -82,6 +88,7 @@ class ServiceHost final : private serving::Host {
   using Connections = HashMap<std::uint64_t, std::shared_ptr<Connection>>;
 
   void flush() override { on_append_(); }
+  void ask_primary() override { ask_primary_(); }
   void halt(const std::string& reason) override;
   void on_replaced(const std::string& reason) override;
   void note_ousted(const core::Peer& peer, const std::string& reason) override;
@@ -114,6 +121,7 @@ class ServiceHost final : private serving::Host {
   ServerHealth& server_health_;
   Alarm& alarm_;
   PrimaryLease* const primary_lease_;
+  const std::function<void()> ask_primary_;
   MessagePool pool_;
   std::atomic<bool> draining_ = false;
   std::atomic<bool> recalling_ = false;

@@ -12,6 +12,7 @@
 #include "net/threads.hpp"
 #include "runtime/connections/complaints.hpp"
 #include "runtime/listener/errors.hpp"
+#include "serving/confirmations.hpp"
 #include "tls/server_tls.hpp"
 
 namespace strake::server {
@@ -213,26 +214,51 @@ bool Listener::receive(std::uint64_t number, PendingClient& pending_client,
   return routing_.visit([&](const Routing::State& route) {
     const Time now = LeaseClock::now();
     const bool serves = route.host != nullptr && route.host->may_serve();
-    const bool stays = !serves && route.rejection.holder.empty() && now < pending_client.held_until;
+    if (!pending_client.held) {
+      pending_client.arrived = now;
+      pending_client.prefers_standby = route.on_reader && kind == protocol::version &&
+                                       decode_hello(first_frame.bytes()).prefers_standby;
+    }
+    const bool is_reader = !serves && pending_client.prefers_standby;
+    const bool reads_here = is_reader && is_confirmed(number, pending_client.arrived, route);
+    const bool sent_on = !serves && !is_reader && !route.rejection.holder.empty();
+    const bool stays =
+        !serves && !reads_here && !sent_on && now < pending_client.arrived + longest_hold;
     if (route.members && kind == protocol::version && !(stays && pending_client.held)) {
       channel.send(protocol::ServerFrame(*route.members));
-      routing_.strays().on_hello(first_frame, pending_client.incoming_client.peer.address,
-                                 !serves && !route.rejection.holder.empty(), now);
+      routing_.strays().on_hello(first_frame, pending_client.incoming_client.peer.address, sent_on,
+                                 now);
       if (!serves && route.on_unserved) route.on_unserved(decode_hello(first_frame.bytes()));
     }
     pending_client.held = stays ? std::optional(first_frame) : std::nullopt;
-    pending_client.held_until = std::min(pending_client.held_until, now + longest_hold);
     if (stays) return true;
-    if (!serves) {
+    if (reads_here) {
+      admit(pending_client.incoming_client, first_frame.bytes(), route, *route.readers_host,
+            *route.readers_accounts);
+    } else if (!serves) {
       channel.send(protocol::ServerFrame(route.rejection));
     } else if (is_command) {
       take_command(number, first_frame.bytes(), *route.account_service);
       pending_client.submitted = true;
     } else {
-      admit(pending_client.incoming_client, first_frame.bytes(), route);
+      admit(pending_client.incoming_client, first_frame.bytes(), route, *route.host,
+            route.account_service->active_accounts());
     }
     return pending_client.submitted;
   });
+}
+
+bool Listener::is_confirmed(std::uint64_t number, Time arrived, const Routing::State& route) {
+  if (route.readers_host == nullptr) {
+    route.on_reader();
+    return false;
+  }
+  serving::Confirmations& confirmations = route.readers_host->confirmations();
+  if (confirmations.cover(arrived)) return true;
+  confirmations.await(arrived, [this, number] {
+    asio::post(context_, [this, number] { attend_if_held(number); });
+  });
+  return false;
 }
 
 void Listener::look_again() {
@@ -251,30 +277,32 @@ void Listener::attend_to_held() {
   for (const auto& [number, pending_client] : pending_clients_) {
     if (pending_client.held) held.push_back(number);
   }
-  for (const std::uint64_t number : held) {
-    attend(number, [&](PendingClient& pending_client) {
-      return receive(number, pending_client, Buffer(*pending_client.held));
-    });
-  }
+  for (const std::uint64_t number : held) attend_if_held(number);
+}
+
+void Listener::attend_if_held(std::uint64_t number) {
+  attend(number, [&](PendingClient& pending_client) {
+    return !pending_client.held || receive(number, pending_client, Buffer(*pending_client.held));
+  });
 }
 
 void Listener::admit(IncomingClient& incoming_client, Bytes first_frame,
-                     const Routing::State& route) {
+                     const Routing::State& route, ServiceHost& host,
+                     const ActiveAccounts& accounts) {
   protocol::Hello hello = decode_hello(first_frame);
   incoming_client.seat = routing_.strays().on_admitted(first_frame, incoming_client.peer.address,
                                                        std::move(incoming_client.seat));
   const std::string account = hello.account;
   const std::string secret = std::exchange(hello.secret, {});
-  const auto finding =
-      route.account_service->active_accounts().verify(account, secret, [&](Role role) {
-        // The core chooses who gets the last seats. Half of the spare connections is for those that
-        // it is judging.
-        if (connections() - pending_clients_.size() + spare_connections / 2 >= capacity_) {
-          throw Refusal(Cause::unavailable, core::server_full(true).message);
-        }
-        incoming_client.peer = {account, role, incoming_client.peer.address};
-        route.host->admit(std::move(incoming_client), hello, capacity_ - spare_connections);
-      });
+  const auto finding = accounts.verify(account, secret, [&](Role role) {
+    // The core chooses who gets the last seats. Half of the spare connections is for those that
+    // it is judging.
+    if (connections() - pending_clients_.size() + spare_connections / 2 >= capacity_) {
+      throw Refusal(Cause::unavailable, core::server_full(true).message);
+    }
+    incoming_client.peer = {account, role, incoming_client.peer.address};
+    host.admit(std::move(incoming_client), hello, capacity_ - spare_connections);
+  });
   if (finding == ActiveAccounts::Finding::undecided) {
     throw Refusal(Cause::unavailable, "the account is being revoked");
   }
@@ -283,8 +311,7 @@ void Listener::admit(IncomingClient& incoming_client, Bytes first_frame,
                   "the account is unknown or revoked, or its secret is wrong; ask the "
                   "administrator for a new URL");
   }
-  if (route.on_admitted)
-    route.on_admitted(route.account_service->active_accounts(), account, secret);
+  if (route.on_admitted) route.on_admitted(accounts, account, secret);
 }
 
 // If it is turned away while it waits, it asks again.

@@ -39,7 +39,8 @@ class Listener {
     IncomingClient incoming_client;
     Time deadline;
     bool shaken = false;
-    Time held_until = never;
+    Time arrived = never;  // Its first frame.
+    bool prefers_standby = false;
     std::optional<Buffer> held;  // Its first frame, while it waits for a primary.
     bool submitted = false;      // It is a command, which the account service has.
   };
@@ -55,9 +56,13 @@ class Listener {
   void shake_hands_elsewhere(std::uint64_t number, std::shared_ptr<net::Channel> channel);
   [[nodiscard]] bool receive(std::uint64_t number, PendingClient& pending_client,
                              const Buffer& first_frame);
-  void admit(IncomingClient& incoming_client, Bytes first_frame, const Routing::State& route);
+  // Whether this standby may answer its Hello. If not yet, it is attended to again.
+  [[nodiscard]] bool is_confirmed(std::uint64_t number, Time arrived, const Routing::State& route);
+  void admit(IncomingClient& incoming_client, Bytes first_frame, const Routing::State& route,
+             ServiceHost& host, const ActiveAccounts& accounts);
   void take_command(std::uint64_t number, Bytes first_frame, AccountService& account_service);
   void attend_to_held();
+  void attend_if_held(std::uint64_t number);
   void turn_away_oldest(std::string_view reason);
   void patrol();
 

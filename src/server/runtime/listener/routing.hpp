@@ -22,6 +22,11 @@ class Routing {
     // Then clients are told this: at once if it names a primary. Otherwise they first wait for a
     // while, so that a failover finds their handshakes done.
     protocol::Failure rejection{protocol::Cause::not_primary, "this member is starting"};
+    // A standby serves the clients that prefer one. These two are null while it does not.
+    ServiceHost* readers_host = nullptr;
+    const ActiveAccounts* readers_accounts = nullptr;
+    // Is told of each such Hello that finds them so, and again while it waits.
+    std::function<void()> on_reader;
     std::optional<protocol::Members> members;
     // Is shown each Hello that the service will not judge, with its account unchecked.
     std::function<void(protocol::Hello)> on_unserved;

@@ -141,7 +141,8 @@ void LogDriver::index() {
     wakes = summon(now);
   }
   if (wakes) host_.wake();
-  if (auto forced = store_.index(end.address)) host_.publish(std::move(*forced));
+  auto forced = store_.index(end.address);
+  forced ? host_.publish(std::move(*forced)) : host_.on_followed();
   const Latched latched(latch_);
   indexing_ = false;
 }

@@ -25,6 +25,8 @@ class LogDriver {
     virtual void await_followers(CommitNumber /*durable*/) {}
     // A later state is visible. These come in order, one at a time.
     virtual void publish(Forced forced) = 0;
+    // In its place, a standby has applied more of its primary's log.
+    virtual void on_followed() {}
     // The disk has taken this long over a group and its mark.
     virtual void note_force(Duration /*took*/) {}
   };

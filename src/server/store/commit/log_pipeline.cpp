@@ -274,7 +274,7 @@ std::optional<Forced> LogPipeline::index(std::uint64_t through) {
       take_leading_parts(group, leading_parts);
     }
     if (origin == Origin::opening) {
-      parts_.on_opened();
+      parts_.adopt_epochs();
       opened_ = true;
       listener_.on_opened();
     }

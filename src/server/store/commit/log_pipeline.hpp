@@ -1,6 +1,7 @@
 #pragma once
 #include "base/mutex.hpp"
 #include "store/recovery/recovery.hpp"
+#include "store/replica/followed_log.hpp"
 #include "store/replica/log_outline.hpp"
 #include "store/store_parts.hpp"
 
@@ -122,6 +123,7 @@ class LogPipeline {
   // For a standby: has room made for those, and gives the ones that will not fit.
   [[nodiscard]] std::vector<Space::Demand> prepare_for(std::vector<Space::Demand> wanted);
   [[nodiscard]] LogTail& archives_tail() { return parts_.tail; }
+  [[nodiscard]] FollowedLog& followed() { return followed_; }
   [[nodiscard]] Room room() const { return parts_.space.room(); }
 
   [[nodiscard]] LogProgress progress() const;
@@ -216,6 +218,7 @@ class LogPipeline {
   // The indexer's.
   LogPosition indexed_ = 0;
   std::map<TransactionId, std::uint64_t> unfinished_growth_;  // Of other servers' transactions.
+  FollowedLog followed_;
 
   mutable Mutex mutex_;
   Summary first_ STRAKE_GUARDED_BY(mutex_);  // Of all before `pending_`.

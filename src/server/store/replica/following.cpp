@@ -192,7 +192,9 @@ void LogPipeline::apply_anothers(Group& group) {
     const MutexLock lock(mutex_);
     renew_promises();
   }
-  parts_.contents.newest().make_current();
+  const Snapshot newest = parts_.contents.newest();
+  followed_.add(group, newest);
+  newest.make_current();
 }
 
 }  // namespace strake::storage

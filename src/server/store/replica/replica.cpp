@@ -65,6 +65,11 @@ std::vector<Receipt> Replica::make_receipts(const ReceiptBlock& block) const {
   return parts_.contents.ledger.receipts().make_block(block);
 }
 
+void Replica::prepare_for_readers() {
+  parts_.adopt_epochs();
+  log_.followed().open(log_.progress().visible.address);
+}
+
 StateId Replica::state_id() const {
   const CommitNumber commit = parts_.contents.newest().commit();
   const std::vector<Epoch> epochs = parts_.contents.ledger.epochs();  // No earlier than that.

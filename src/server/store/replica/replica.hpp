@@ -29,6 +29,10 @@ class Replica {
   // For pages and receipts both. See Awaited::listen().
   void listen_for_damage(const std::function<void()>& on_wanted);
 
+  // For a standby that is about to serve readers, while no service uses the store. It brings
+  // Store::epochs() up to date, and opens the log's followed().
+  void prepare_for_readers();
+
   // These never wait for the disk. The first two are about the visible state.
   [[nodiscard]] StateId state_id() const;
   [[nodiscard]] bool has_had(const StateId& state_id) const;
