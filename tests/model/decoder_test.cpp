@@ -69,6 +69,30 @@ TEST(CompactStructs, RefuseANumberThatIsTooLarge) {
   EXPECT_THROW(number_in({0x80, 0x80, 0x80, 0x80, 0x80, 0}), Malformed);
 }
 
+struct SmallSet {
+  static constexpr bool compact = true;
+  ObjectSet objects;
+};
+
+TEST(CompactStructs, WriteASetAsItsGapsAndLengths) {
+  using namespace std::string_view_literals;
+  const SmallSet set{ObjectSet::parse({{300, 300}, {302, 305}, {317, UINT32_MAX}})};
+  constexpr auto bytes =
+      "\3"
+      "\xac\2\0"
+      "\0\3"
+      "\x0a\xc2\xfd\xff\xff\x0f"sv;
+  EXPECT_EQ(text_of(encode(set).bytes()), bytes);
+  EXPECT_EQ(decode<SmallSet>(bytes_of(bytes)).objects, set.objects);
+}
+
+TEST(CompactStructs, RefuseASetThatPassesTheLastSerial) {
+  using namespace std::string_view_literals;
+  for (const auto bytes : {"\1\1\xff\xff\xff\xff\x0f"sv, "\2\0\xff\xff\xff\xff\x0f\0\0"sv}) {
+    EXPECT_THROW(std::ignore = decode<SmallSet>(bytes_of(bytes)), Malformed);
+  }
+}
+
 TEST(Decoders, PageSurvivesMutations) {
   run_fuzzer(fuzz::page, [](Dice& dice) { return random_value<Page>(dice).encoded(); });
 }

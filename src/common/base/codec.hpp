@@ -35,6 +35,9 @@
 //                alternative has 128 added to its index, and its size follows that.
 //                A variant that has a StandIn is extensible too.
 //   fixed_layout It has the first layout wherever it is.
+//
+// Where counts are LEB128, a RangeSet is a count, and two LEB128 numbers for each range: how far it
+// begins after the least number at which it could, and how far it ends after it begins.
 namespace strake {
 
 // Bytes from outside that are not in the format they claim.
@@ -49,6 +52,12 @@ template <class T>
 concept List = requires(T list) { list.resize(0); };
 template <class T>
 concept SelfChecking = requires(const T value) { T::parse(value.encoded()); };
+// Ascending ranges of 32-bit numbers, with gaps between them.
+template <class T>
+concept RangeSet = requires(T set, typename T::Range range) {
+  set.ranges();
+  set.add(range);
+};
 template <class T>
 concept Compact = T::compact;
 template <class T>
@@ -124,7 +133,13 @@ class Encoder {
  private:
   template <class T>
   static Output write(Output out, const T& value) {
-    if constexpr (SelfChecking<T>) {
+    if constexpr (RangeSet<T> && layout.short_counts) {
+      out = put_count(out, value.ranges().size());
+      for (std::uint32_t least = 0; const auto [first, last] : value.ranges()) {
+        out = put_leb128(put_leb128(out, first - least), last - first);
+        least = last + 2;
+      }
+    } else if constexpr (SelfChecking<T>) {
       out = put(out, value.encoded());
     } else if constexpr (List<T>) {
       out = put_count(out, value.size());
@@ -278,6 +293,8 @@ class Decoder {
       value = get_leb128<T>();
     } else if constexpr (Scalar<T>) {
       value = load<T>(take(sizeof value).data());
+    } else if constexpr (RangeSet<T> && layout.short_counts) {
+      read_ranges(value);
     } else if constexpr (SelfChecking<T>) {
       const bool borrows = std::exchange(borrows_, false);
       value = T::parse(make<layout, std::remove_cvref_t<decltype(value.encoded())>>());
@@ -295,6 +312,21 @@ class Decoder {
           read_added_fields<layout>(value, count);
         }
       }
+    }
+  }
+
+  template <RangeSet T>
+  void read_ranges(T& set) {
+    set.clear();
+    auto count = get_leb128<std::uint32_t>();
+    set.reserve(std::min<std::size_t>(count, rest_.size() / 2));
+    for (std::uint64_t least = 0; count > 0; --count) {
+      const std::uint64_t first = least + get_leb128<std::uint32_t>();
+      const std::uint64_t last = first + get_leb128<std::uint32_t>();
+      if (last > std::numeric_limits<std::uint32_t>::max()) refuse("a range ends too late");
+      set.add(
+          typename T::Range{static_cast<std::uint32_t>(first), static_cast<std::uint32_t>(last)});
+      least = last + 2;
     }
   }
 
@@ -333,7 +365,7 @@ class Decoder {
   template <CodecLayout layout, class T>
   void read(std::optional<T>& value) {
     value.reset();
-    if (make<layout, bool>()) fill<layout>(value.emplace(T{}));
+    if (make<layout, bool>()) fill<layout>(value.emplace());
   }
 
   template <CodecLayout layout, class... T>
@@ -408,17 +440,24 @@ class Decoder {
     understood_ = understood_ && !required;
   }
 
-  [[nodiscard]] std::uint8_t get_byte() { return load<std::uint8_t>(take(1).data()); }
+  [[nodiscard, gnu::always_inline]] std::uint8_t get_byte() {
+    return load<std::uint8_t>(take(1).data());
+  }
 
   template <CodecLayout layout>
-  [[nodiscard]] std::uint32_t get_count() {
+  [[nodiscard, gnu::always_inline]] std::uint32_t get_count() {
     if (!layout.short_counts) return load<std::uint32_t>(take(sizeof(std::uint32_t)).data());
-    const bool is_one_byte = !rest_.empty() && rest_.front() < std::byte{0x80};
-    return is_one_byte ? get_byte() : get_leb128<std::uint32_t>();
+    return get_leb128<std::uint32_t>();
   }
 
   template <class T>
-  [[nodiscard]] T get_leb128() {
+  [[nodiscard, gnu::always_inline]] T get_leb128() {
+    const bool is_one_byte = !rest_.empty() && rest_.front() < std::byte{0x80};
+    return is_one_byte ? get_byte() : get_long_leb128<T>();
+  }
+
+  template <class T>
+  [[nodiscard]] T get_long_leb128() {
     T value = 0;
     Bytes rest = rest_;  // The compiler cannot keep a member in a register while it reads bytes.
     for (int shift = 0; shift < std::numeric_limits<T>::digits; shift += 7) {

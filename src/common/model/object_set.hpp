@@ -35,6 +35,7 @@ class ObjectSet {
   void add(const ObjectSet& other);
   void remove(Range range);
   void clear() { ranges_.clear(); }
+  void reserve(std::size_t ranges) { ranges_.reserve(ranges); }
 
   [[nodiscard]] bool empty() const { return ranges_.empty(); }
   [[nodiscard]] bool is_all() const { return ranges_.size() == 1 && ranges_[0] == everything; }
