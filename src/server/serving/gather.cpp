@@ -22,6 +22,7 @@ struct Item {
   ObjectSet held;       // What the client has, and is still right.
   ObjectSet to_send;
   std::optional<PageView> image;
+  PartMaker::Choice choice;
 };
 using Items = SmallVector<Item, 32>;
 
@@ -73,31 +74,6 @@ void warm_objects(const Item& item) {
   }
 }
 
-// Starts loading the objects. A transaction that will have three quarters of them gets the rest.
-// Gives a size that their encoding has at least.
-std::size_t choose_objects(Item& item) {
-  const PageView& image = *item.image;
-  if (!image.whole()) item.to_send = ObjectSet::all();
-  if (item.to_send.is_all() && image.flat() != nullptr) {
-    warm(image.flat()->encoded().bytes());
-    return image.size();
-  }
-  std::size_t count = 0;
-  std::size_t bytes = 0;
-  image.for_each_in(item.to_send, [&](const Object& object) {
-    warm(object.bytes, 256);
-    ++count;
-    bytes += object.bytes.size();
-  });
-  const auto is_most = [&](std::uint64_t held) { return 4 * (count + held) >= 3 * image.count(); };
-  // The first test spares a walk over the page's slots.
-  if (item.request.part && !item.upkeep && is_most(count_of(item.held)) &&
-      is_most(image.count_in(item.held))) {
-    item.to_send = ObjectSet::all().without(item.held);
-  }
-  return bytes;
-}
-
 // The bytes that a reply still has for named pages, and for upkeep. The last page may overdraw.
 class Room {
  public:
@@ -114,6 +90,27 @@ class Room {
   std::size_t upkeep_ = most_upkeep_bytes;
 };
 
+// A transaction that will have three quarters of a page's objects gets the rest. A page that is
+// sure to find no room loses its image.
+void choose_objects(PartMaker& parts, Room& room, Item& item) {
+  if (!room.is_left_for(item)) return item.image.reset();
+  const PageView& image = *item.image;
+  if (!image.whole()) item.to_send = ObjectSet::all();
+  item.choice = parts.choose(image, item.to_send);
+  const auto is_most = [&](std::uint64_t held) {
+    return 4 * (item.choice.count + held) >= 3 * image.count();
+  };
+  // The first test of the count spares a walk over the page's slots.
+  if (item.request.part && !item.upkeep && !item.to_send.is_all() && is_most(count_of(item.held)) &&
+      is_most(image.count_in(item.held))) {
+    item.to_send = ObjectSet::all().without(item.held);
+    parts.forget(item.choice);
+    item.choice = parts.choose(image, item.to_send);
+  }
+  parts.warm(item.choice);
+  room.take(item, item.choice.bytes);
+}
+
 bool may_look_up(PageSource& source, const Room& room, const Item& item) {
   return !item.to_send.empty() && room.is_left_for(item) &&
          source.kept_bytes() < PageSource::most_image_bytes && source.has_room();
@@ -121,7 +118,7 @@ bool may_look_up(PageSource& source, const Room& room, const Item& item) {
 
 // Says whether it could, without waiting for the disk unless it may. It passes over the pages that
 // are sure to find no room, but for a few that it has looked up ahead.
-bool find_images(PageSource& source, bool bulk, Items& items) {
+bool find_images(PageSource& source, PartMaker& parts, bool bulk, Items& items) {
   constexpr std::size_t ahead = 16;
   Room room;
   SmallVector<Item*, 8> waiting;
@@ -142,15 +139,16 @@ bool find_images(PageSource& source, bool bulk, Items& items) {
       }
     }
     for (Item& item : some) {
-      if (item.image) room.take(item, choose_objects(item));
+      if (item.image) choose_objects(parts, room, item);
     }
   }
   if (on_disk.empty()) return true;
+  room = {};  // These may come before those that have taken it.
   for (auto next = waiting.begin();
        const PageView& image : source.read(source.first_batch(on_disk))) {
     Item& item = **next++;
     item.image = image;
-    choose_objects(item);
+    choose_objects(parts, room, item);
   }
   return true;
 }
@@ -160,11 +158,11 @@ bool fill(PartMaker& parts, Items& items) {
   Room room;
   bool all = true;
   for (Item& item : items) {
-    auto& [request, reply, upkeep, held, to_send, image] = item;
+    auto& [request, reply, upkeep, held, to_send, image, choice] = item;
     if (to_send.empty()) continue;
     if (image && room.is_left_for(item)) {
       reply.size = static_cast<std::uint32_t>(image->size());
-      reply.content = parts.select(*image, to_send);
+      reply.content = parts.make(choice);
       reply.covers = std::move(to_send);
       room.take(item, reply.content.size());
     } else if (!upkeep) {
@@ -213,7 +211,7 @@ std::optional<protocol::Pages> gather(Store& store, const core::Rights* rights,
   Items items;
   list_outdated(source, fetch.pages, pages.pages, false, items);
   list_outdated(source, fetch.upkeep, pages.upkeep, true, items);
-  if (!find_images(source, fetch.bulk, items)) return std::nullopt;
+  if (!find_images(source, parts, fetch.bulk, items)) return std::nullopt;
   const bool all_fitted = fill(parts, items);
   if (!add_extras(source, parts, fetch, /*may_guess=*/all_fitted, pages)) return std::nullopt;
   if (fetch.descent && !fetch.aims_at_leaf()) pages.excerpt = excerpt_for(source, *fetch.descent);
