@@ -188,8 +188,18 @@ std::size_t Channel::take_queued(std::span<std::byte> plain) {
   return size;
 }
 
-// Encrypts a slice of the queue. Small frames share a record, and so a system call.
+// Encrypts a slice of the queue. Small frames share a record, and so a system call. The rest of a
+// large one is encrypted from where it lies.
 void Channel::seal_queued() {
+  if (const Bytes rest = queued_.front().bytes.bytes().subspan(taken_);
+      taken_ > 0 && rest.size() >= record) {
+    const Buffer kept = queued_.front().bytes;  // A failure clears the queue.
+    const Bytes piece = rest.first(std::min(rest.size(), slice));
+    backlog_ -= piece.size();
+    taken_ = piece.size() < rest.size() ? taken_ + piece.size() : 0;
+    if (taken_ == 0) queued_.erase(queued_.begin());
+    return seal(piece);
+  }
   Plain plain(std::min(queued_bytes() + header_.size() + 1, slice), boost::container::default_init);
   seal({plain.data(), take_queued({plain.data(), plain.size()})});
 }
@@ -202,7 +212,8 @@ void Channel::seal(Bytes plain) {
     if (!tls_->update_key()) return abandon_output();
   }
   lone_record_ = records == 1;
-  if (!lone_record_) sealed_.reserve(plain.size() + sealing_overhead);
+  // At one size, the allocator gives a thread the block that is still in its cache.
+  if (!lone_record_) sealed_.reserve(slice + sealing_overhead);
   const bool written = tls_->write(plain);
   lone_record_ = false;
   if (!written) abandon_output();
