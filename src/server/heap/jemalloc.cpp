@@ -28,11 +28,12 @@
 
 // One arena, so that what any thread frees every other can use. It asks for memory as it needs it.
 // By default a thread trims its cache after each 64 KiB that it allocates, which is every message.
+// Once its own tables are large they get huge pages, since freeing a block looks it up there.
 // The last line repeats defaults, so as to outrank an /etc/malloc.conf that would hold more memory.
 const char* malloc_conf =
     "narenas:1,retain:false,oversize_threshold:0,tcache_max:131072,lg_extent_max_active_fit:64,"
-    "tcache_nslots_small_min:128,tcache_gc_incr_bytes:8388608,"
-    "percpu_arena:disabled,thp:default,metadata_thp:disabled,muzzy_decay_ms:0";
+    "tcache_nslots_small_min:128,tcache_gc_incr_bytes:8388608,metadata_thp:auto,"
+    "percpu_arena:disabled,thp:default,muzzy_decay_ms:0";
 
 namespace strake::heap {
 namespace {
