@@ -2,5 +2,3 @@ string(LENGTH "${STRAKE_SANITIZE}" sanitizers)  # A comma would split the expres
 add_library(strake_heap OBJECT $<IF:$<BOOL:${sanitizers}>,sanitized.cpp,jemalloc.cpp>)
 target_link_libraries(strake_heap PUBLIC strake_base strake_allocator)
 target_include_directories(strake_heap PUBLIC ${include_root})
-# Code can be mapped in huge pages only if it is aligned to them, in the file and in memory.
-target_link_options(strake_heap INTERFACE -Wl,-z,max-page-size=0x200000)

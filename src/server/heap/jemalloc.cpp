@@ -1,4 +1,3 @@
-#include <link.h>
 #include <pthread.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
@@ -13,7 +12,6 @@
 #include <cstdint>
 #include <cstdlib>
 #include <fstream>
-#include <span>
 #include <string_view>
 #include <system_error>
 #include <thread>
@@ -219,24 +217,6 @@ std::optional<HeapUse> measure() {
 void stop_caching() {
   bool enabled = false;
   mallctl("thread.tcache.enabled", nullptr, nullptr, &enabled, sizeof enabled);
-}
-
-void map_code_in_huge_pages() {
-  constexpr int collapse = 25;  // MADV_COLLAPSE, since Linux 6.1.
-  const auto advise = [](dl_phdr_info* program, std::size_t /*size*/, void* /*data*/) {
-    for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
-      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
-      // NOLINTNEXTLINE(performance-no-int-to-ptr): that is how the loader gives it.
-      auto* const begin = reinterpret_cast<std::byte*>(program->dlpi_addr + segment.p_vaddr);
-      std::byte* const end = begin + segment.p_memsz;
-      for (std::byte* page = align_up(begin, huge_page); page + huge_page <= end;
-           page += huge_page) {
-        madvise(page, huge_page, collapse);
-      }
-    }
-    return 1;  // The libraries follow, and are too small.
-  };
-  dl_iterate_phdr(advise, nullptr);
 }
 
 void keep_memory_ready(std::uint64_t limit) {

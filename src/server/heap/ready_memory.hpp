@@ -17,10 +17,6 @@ void use_own_settings(char** arguments);
 // system only when the process nears `limit` resident bytes.
 void keep_memory_ready(std::uint64_t limit);
 
-// Has the program's code mapped in huge pages, where the kernel and the file system allow. A
-// request runs code from hundreds of small ones.
-void map_code_in_huge_pages();
-
 // Each thread keeps up to about 25 MB of what it has freed, for speed, and a server has scores of
 // threads. So under a lower limit than this, each should call stop_caching().
 inline constexpr std::uint64_t least_limit_for_caching = std::uint64_t{2} << 30;

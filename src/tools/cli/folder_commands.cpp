@@ -124,7 +124,6 @@ void serve(const server::ServeOptions& options) {
   net::set_cpu_aside();  // For the thread that forces commits.
   const ExitDeadline deadline;
   const ServerLog log;
-  heap::map_code_in_huge_pages();
   heap::keep_memory_ready(options.store.memory_bytes);
   if (options.store.memory_bytes < heap::least_limit_for_caching) {
     heap::stop_caching();
