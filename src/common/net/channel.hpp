@@ -64,21 +64,25 @@ class Channel final : private TlsPipe {
   // If the connection has failed, or memory has run out, the frames are dropped and receive()
   // reports the end.
   Flow flush() noexcept;
-  // As queue(encode(value)) and flush(). But a message of up to a slice is encoded in one pass, on
-  // the stack, and shares its record with the small frames that are queued.
+  // As queue(encode(value)) and flush().
   template <class T>
   Flow send(const T& value) {
-    if (sealed_.empty() && taken_ == 0 && queued_bytes() < record) {
-      std::array<std::byte, slice> plain;  // NOLINT(*-member-init): only what is written is read.
-      const std::span body = std::span(plain).subspan(queued_bytes() + header_.size());
-      if (const auto size = encode_within(body, value)) {
-        store(plain.data() + take_queued(plain), header_for(protocol::Frame::Kind::message, *size));
-        seal({plain.data(), body.data() + *size});
-        return write_sealed();
-      }
-    }
+    if (const auto flow = try_send(value)) return *flow;
     queue(encode(value));
     return flush();
+  }
+  // Likewise, but only for a message of up to a slice that need not wait. It is encoded in one
+  // pass, on the stack, and shares its record with the small frames that are queued.
+  template <class T>
+  [[nodiscard]] std::optional<Flow> try_send(const T& value) {
+    if (!sealed_.empty() || taken_ > 0 || queued_bytes() >= record) return std::nullopt;
+    std::array<std::byte, slice> plain;  // NOLINT(*-member-init): only what is written is read.
+    const std::span body = std::span(plain).subspan(queued_bytes() + header_.size());
+    const auto size = encode_within(body, value);
+    if (!size) return std::nullopt;
+    store(plain.data() + take_queued(plain), header_for(protocol::Frame::Kind::message, *size));
+    seal({plain.data(), body.data() + *size});
+    return write_sealed();
   }
   // The kernel then takes only about so many bytes that it cannot send yet. The rest stay here,
   // where the sender can see that the link is slow.

@@ -82,17 +82,29 @@ void Connection::describe(core::HostReport::Links& links) {
 }
 
 void Connection::send(const protocol::ServerFrame& frame) {
+  if (!send_at_once(frame)) {
+    Buffer bytes =
+        encode(frame);  // It may be large, and a worker would spin on the latch meanwhile.
+    const Latched hold(latch_);
+    if (ending_) return;
+    net::Channel& channel = *incoming_client_->channel;
+    channel.queue(std::move(bytes));
+    if (flow_ == Flow::idle) note(channel.flush());
+    weigh();
+  }
+  if (held_back_ && held_back_.exchange(false)) Task::wake();
+}
+
+bool Connection::send_at_once(const protocol::ServerFrame& frame) {
   const Latched hold(latch_);
-  if (ending_) return;
+  if (ending_) return true;
   net::Channel& channel = *incoming_client_->channel;
   if (auto ack = intake_.ack(LeaseClock::now(), true)) channel.queue(std::move(*ack));
-  if (flow_ == Flow::idle) {
-    note(channel.send(frame));
-  } else {
-    channel.queue(encode(frame));
-  }
+  const auto flow = flow_ == Flow::idle ? channel.try_send(frame) : std::nullopt;
+  if (!flow) return false;
+  note(*flow);
   weigh();
-  if (held_back_ && held_back_.exchange(false)) Task::wake();
+  return true;
 }
 
 bool Connection::congested(unsigned under_way) {

@@ -45,6 +45,8 @@ class Connection final : public Task, public serving::Transport {
   void resume() override;
   void close() override;
 
+  // Says whether the frame has been dealt with, and need not be queued.
+  [[nodiscard]] bool send_at_once(const protocol::ServerFrame& frame);
   void run(Reasons reasons) override;
   // Starts the memory misses of a turn, so that they overlap with each other and with its read.
   void warm_up() const;
