@@ -92,39 +92,6 @@ class CrowdedGate : public testing::Test {
   std::vector<Session> crowd;
 };
 
-TEST_F(CrowdedGate, ASessionThatIsCalledBackPassesTheOthersThatOpenUpdates) {
-  const Session writer = connect();
-  const Session holder = connect();
-  service.on_message(*writer, {.request = protocol::TakePages{.count = 1}});
-  service.on_forced(store.flush().value());
-  service.respond(*writer);
-  const auto fresh = std::get<protocol::FreshPages>(replies->all.at(0));
-  service.on_message(*holder,
-                     {.renew = Time(),
-                      .disclosure = {.anchored = {1}},
-                      .request = protocol::Fetch{.key = 1, .pages = {{.page = fresh.run.first}}}});
-  ASSERT_EQ(std::get<protocol::Pages>(replies->all.at(1)).pages.at(0).standing,
-            protocol::Standing::retained);
-
-  park_a_crowd();
-  open_update(holder);
-  RedoBuilder redo;
-  redo.put(object_id(fresh.run.first, fresh.first_serial), Kind::plain, {});
-  service.on_message(
-      *writer, {.disclosure = {.begun = {{1}}}, .request = protocol::Commit{1, 1, redo.finish()}});
-  while (!service.is_ready_for(*holder)) std::ignore = service.on_timer();
-  EXPECT_GT(parked(), 50);
-}
-
-TEST_F(CrowdedGate, AnUpdateThatHasBegunPassesThoseThatOpen) {
-  const Session begun = connect();
-  open_update(begun);
-  park_a_crowd();
-  service.on_message(*begun, {.request = protocol::Fetch{7}});
-  while (!service.is_ready_for(*begun)) std::ignore = service.on_timer();
-  EXPECT_GT(parked(), 50);
-}
-
 TEST_F(CrowdedGate, WhatAVisitorLeavesIsRunByThreadsThatPassWithNoTimer) {
   const Session passer = connect();
   park_a_crowd();
@@ -159,6 +126,113 @@ TEST_F(CrowdedGate, NB2AMessageThatItsSessionsEndOvertakesIsNotSeen) {
   service.respond(*watcher);
   ASSERT_EQ(replies->all.size(), 1U);
   EXPECT_LT(replies->seen, 2U);
+}
+
+// The host's clock stands still, so the window keeps its least size.
+class FullWindow : public CrowdedGate {
+ protected:
+  struct Client {
+    std::shared_ptr<Replies> replies = std::make_shared<Replies>();
+    Session session;
+  };
+
+  FullWindow() {
+    send(writer, {.request = protocol::TakePages{.count = 1}});
+    service.on_forced(store.flush().value());
+    std::ignore = answers(writer);
+    const auto fresh = std::get<protocol::FreshPages>(writer.replies->all.at(0));
+    object = object_id(fresh.run.first, fresh.first_serial);
+    while (seated.size() < core::Settings().least_window) seated.push_back(opener());
+  }
+
+  Client client() {
+    Client made;
+    made.session = service.on_open(made.replies, {.role = Role::read_write}, {});
+    return made;
+  }
+  Client opener(protocol::Begin begin = {}, std::vector<protocol::Progress> progress = {}) {
+    const Client made = client();
+    begin.key = 7;
+    send(made, {.disclosure = {.begun = {begin}, .progress = std::move(progress)},
+                .request = protocol::Fetch{7}});
+    return made;
+  }
+  void send(const Client& from, protocol::ClientMessage message) {
+    service.on_message(*from.session, std::move(message));
+  }
+  std::size_t answers(const Client& one) {
+    service.respond(*one.session);
+    return one.replies->all.size();
+  }
+  void write_object() {
+    RedoBuilder redo;
+    redo.put(object, Kind::plain, {});
+    send(writer,
+         {.disclosure = {.begun = {{1}}}, .request = protocol::Commit{1, 1, redo.finish()}});
+  }
+  bool has_written() {
+    if (auto forced = store.flush()) service.on_forced(std::move(*forced));
+    return answers(writer) == 2 &&
+           std::holds_alternative<protocol::Committed>(writer.replies->all.back());
+  }
+
+  const Client writer = client();
+  ObjectId object{};
+  std::vector<Client> seated;
+};
+
+TEST_F(FullWindow, SeatsNewUpdatesInOrderAsOthersEnd) {
+  for (const Client& one : seated) EXPECT_EQ(answers(one), 1U);
+  const Client first = opener();
+  const Client second = opener();
+  EXPECT_EQ(answers(first), 0U);
+  send(seated.front(), {.disclosure = {.ended = {7}}});
+  EXPECT_EQ(answers(first), 1U);
+  EXPECT_EQ(answers(second), 0U);
+}
+
+TEST_F(FullWindow, GivesNoSeatToAnUpdateThatHasLeftTheLine) {
+  const Client first = opener();
+  const Client second = opener();
+  service.on_close(*first.session);
+  EXPECT_EQ(answers(second), 0U);
+  send(seated.front(), {.disclosure = {.ended = {7}}});
+  EXPECT_EQ(answers(second), 1U);
+}
+
+TEST_F(FullWindow, HoldsBackNoUpdateThatHasBegunAndNoRerunUpkeepOrCommit) {
+  const Client waiting = opener();
+  send(seated.front(), {.request = protocol::Fetch{7}});
+  EXPECT_EQ(answers(seated.front()), 2U);
+  EXPECT_EQ(answers(opener({.retries = 1})), 1U);
+  EXPECT_EQ(answers(opener({.yields = true})), 1U);
+  write_object();
+  EXPECT_TRUE(has_written());
+  EXPECT_EQ(answers(waiting), 0U);
+}
+
+TEST_F(FullWindow, HoldsBackNoAnswerToACallback) {
+  const Client holder = client();
+  send(holder, {.renew = Time(),
+                .disclosure = {.anchored = {1}},
+                .request = protocol::Fetch{.key = 1, .pages = {{.page = page_of(object)}}}});
+  ASSERT_EQ(std::get<protocol::Pages>(holder.replies->all.at(0)).pages.at(0).standing,
+            protocol::Standing::retained);
+  send(holder, {.disclosure = {.begun = {{7}}}, .request = protocol::Fetch{7}});
+  write_object();
+  ASSERT_FALSE(has_written());
+  ASSERT_EQ(answers(holder), 1U);
+  send(holder, {.seen = 2});
+  EXPECT_TRUE(has_written());
+  EXPECT_EQ(answers(holder), 1U);
+}
+
+TEST_F(FullWindow, StartsAnUpdateOnceAWriterAwaitsWhatItHasRead) {
+  const Client reader =
+      opener({}, {{.key = 7, .read = {{page_of(object), ObjectSet(serial_of(object))}}}});
+  EXPECT_EQ(answers(reader), 0U);
+  write_object();
+  EXPECT_EQ(answers(reader), 1U);
 }
 
 }  // namespace

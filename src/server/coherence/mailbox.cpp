@@ -26,7 +26,7 @@ bool is_ready(const protocol::Answer& answer, CommitNumber visible) {
 std::optional<Mailbox::Arrival> Mailbox::arrive(protocol::ClientMessage& message, Time now) {
   const Latched latched(latch_);
   if (!open_) return std::nullopt;
-  Arrival arrival{.number = ++received_, .awaited = seen_ < awaited_, .for_core = seen_ < awaited_};
+  Arrival arrival{.number = ++received_, .for_core = seen_ < awaited_};
   note_arrival(message, now);
 
   protocol::Disclosure& disclosure = message.disclosure;

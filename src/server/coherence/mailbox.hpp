@@ -46,7 +46,6 @@ class Mailbox {
   };
   struct Arrival {
     MessageNumber number = 0;
-    bool awaited = false;      // The core waits to hear what the client has seen.
     bool for_core = false;     // The core must hear of it, whatever its request.
     std::optional<View> view;  // Whose fetch it is.
   };

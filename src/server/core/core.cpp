@@ -401,6 +401,11 @@ void Core::on_message(SessionId id, MessageNumber number, protocol::ClientMessag
   core.settle(now);
 }
 
+void Core::note_queueing(Duration waited) {
+  state_->traffic.core_waits.add(waited);
+  state_->admission.seats.note_queueing(waited);
+}
+
 void Core::on_violation(SessionId id, const Violation& violation, Time now) {
   Session* session = state_->open_session(id);
   if (session == nullptr) return;

@@ -57,6 +57,8 @@ class Core {
       std::size_t seats = std::numeric_limits<std::size_t>::max());
   // After Mailbox::arrive(). It leaves the message its evictions. Throws Violation.
   void on_message(SessionId id, MessageNumber number, protocol::ClientMessage& message, Time now);
+  // The next message has had to wait for the core.
+  void note_queueing(Duration waited);
   void on_violation(SessionId id, const coherence::Violation& violation, Time now);
   void on_close(SessionId id, Time now);
   // After the notifier has posted its commits (N1).

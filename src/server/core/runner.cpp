@@ -31,7 +31,7 @@ void run_transaction(Parts& core, Transaction& transaction, Time now) {
 }
 
 void run_transactions(Parts& core, Time now) {
-  while (Transaction* transaction = core.transactions.next_runnable()) {
+  while (Transaction* transaction = core.transactions.next_runnable(now)) {
     run_transaction(core, *transaction, now);
   }
 }

@@ -137,10 +137,11 @@ Json describe(std::vector<T> items, Rank rank) {
 
 // The limit is the reason for which most wait.
 Json describe(const AdmissionControl::Figures& core, LineFigures fresh_work) {
+  const LineFigures cpu{core.cpu.waiting + fresh_work.waiting, core.cpu.held + fresh_work.held};
   Json json{{"limit", "none"}};
   std::uint64_t most = 0;
   for (const auto& [reason, line] :
-       {std::pair("cpu", fresh_work), std::pair("contention", core.contention),
+       {std::pair("cpu", cpu), std::pair("contention", core.contention),
         std::pair("memory", core.memory), std::pair("store", core.store)}) {
     json["reasons"][reason] = {{"waiting", line.waiting}, {"held", line.held}};
     if (line.waiting > most) json["limit"] = reason;

@@ -8,18 +8,11 @@ namespace {
 
 // The replies to a visit's messages wait until it ends.
 constexpr std::size_t most_in_a_visit = 8;
-// So that a flood of other messages starves no update.
-constexpr unsigned most_to_pass = 16;
-
-bool only_opens(const protocol::ClientMessage& message) {
-  return !message.disclosure.begun.empty() &&
-         std::holds_alternative<protocol::Fetch>(message.request);
-}
 
 }  // namespace
 
 void CoreGate::submit(Session& session, protocol::MessageNumber number,
-                      protocol::ClientMessage&& message, bool awaited) {
+                      protocol::ClientMessage&& message) {
   session.begin_message();
   const bool feigned = host_.keeps_core_busy();
   if (!feigned && enter_if_idle()) {
@@ -30,14 +23,11 @@ void CoreGate::submit(Session& session, protocol::MessageNumber number,
     carry_out(visit, effects);
     return session.finish_message(number, message.disclosure);
   }
-  const bool gives_way = !awaited && only_opens(message);
   Line parked;
   parked.push_back({session.shared_from_this(), number, std::move(message), host_.now()});
   {
     const Latched latched(parked_latch_);
-    if (gives_way) openers_[&session] = parked.begin();
-    Line& line = gives_way ? opening_ : continuing_;
-    line.splice(line.end(), parked);
+    parked_.splice(parked_.end(), parked);
     if (visitors_ > 0) return;
     if (!feigned) ++visitors_;
   }
@@ -63,7 +53,7 @@ void CoreGate::submit(Forced forced) {
 
 bool CoreGate::enter_if_idle() {
   const Latched latched(parked_latch_);
-  if (visitors_ > 0 || has_parked_messages() || !forced_.empty()) return false;
+  if (visitors_ > 0 || !parked_.empty() || !forced_.empty()) return false;
   ++visitors_;
   return true;
 }
@@ -90,38 +80,15 @@ void CoreGate::announce_visit() {
 void CoreGate::run_callers_message(Visit& visit) {
   if (visit.caller == nullptr || !visit.caller->has_message()) return;
   parked_latch_.lock();
-  visit.run.splice(visit.run.end(), continuing_);
-  visit.run.splice(visit.run.end(), opening_);
-  openers_.clear();
+  visit.run.splice(visit.run.end(), parked_);
   parked_latch_.unlock();
   for (Parked& parked : visit.run) run(parked);
 }
 
-bool CoreGate::take_next(Line& run) {
-  const bool opens = continuing_.empty() || (!opening_.empty() && passed_++ == most_to_pass);
-  Line& line = opens ? opening_ : continuing_;
-  if (line.empty()) return false;
-  if (opens) {
-    passed_ = 0;
-    openers_.erase(line.front().session.get());
-  }
-  run.splice(run.end(), line, line.begin());
-  return true;
-}
-
-void CoreGate::hasten(const Session& session) {
-  const Latched latched(parked_latch_);
-  const auto opener = openers_.find(&session);
-  if (opener == openers_.end()) return;
-  probe<"parked message hastened">();
-  continuing_.splice(continuing_.end(), opening_, opener->second);
-  openers_.erase(opener);
-}
-
 void CoreGate::run(Parked& parked) {
   const Time now = host_.now();
+  core_.note_queueing(now - parked.since);
   run(*parked.session, parked.number, parked.message, now);
-  traffic_.core_waits.add(now - parked.since);
 }
 
 void CoreGate::run(const Session& session, protocol::MessageNumber number,
@@ -147,14 +114,15 @@ core::Core::Effects CoreGate::end_visit(Visit& visit) {
       parked_latch_.unlock();
       run_forced();
     } else if (visit.runs_messages && visitors_ == 1 && visit.run.size() < most_in_a_visit &&
-               take_next(visit.run)) {
+               !parked_.empty()) {
+      visit.run.splice(visit.run.end(), parked_, parked_.begin());
       parked_latch_.unlock();
       run(visit.run.back());
     } else {
       break;
     }
   }
-  const bool deserted = --visitors_ == 0 && has_parked_messages();
+  const bool deserted = --visitors_ == 0 && !parked_.empty();
   if (deserted != deserted_) deserted_ = deserted;
   parked_latch_.unlock();
   core::Core::Effects effects = core_.take_effects();
@@ -174,7 +142,6 @@ void CoreGate::carry_out(const Visit& visit, const core::Core::Effects& effects)
   }
   for (const auto& woken : effects.woken) {
     const auto session = std::static_pointer_cast<Session>(woken.lock());
-    if (session && session->has_message()) hasten(*session);
     if (session && session.get() != visit.caller) session->wake();
   }
   if (effects.slow_commit && host_services_ != nullptr)

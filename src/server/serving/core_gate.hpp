@@ -15,19 +15,13 @@ namespace strake::serving {
 //    any message, or to the timer.
 // 3. A durable state is parked too, and goes before all else. Its thread runs no message, since
 //    every commit waits for that thread. Other events wait their turn, and have the next.
-// 4. A message that only opens an update gives way to the rest. When the core is the bottleneck the
-//    workers have time to spare, so nothing else holds fresh work back (journal/147). But once its
-//    session has been sent something that it may have to answer, such as a callback, it gives way
-//    no more.
 class CoreGate {
  public:
   CoreGate(core::Core& core, Host& host, core::HostServices* host_services)
       : core_(core), host_(host), host_services_(host_services), traffic_(core.traffic()) {}
 
-  // The core takes in the message, now or soon, and then the session finishes it. It is `awaited`
-  // if it may answer a callback.
-  void submit(Session& session, protocol::MessageNumber number, protocol::ClientMessage&& message,
-              bool awaited);
+  // The core takes in the message, now or soon, and then the session finishes it.
+  void submit(Session& session, protocol::MessageNumber number, protocol::ClientMessage&& message);
 
   // The core takes it in before any later event or message.
   void submit(Forced forced);
@@ -84,13 +78,6 @@ class CoreGate {
   void run(Parked& parked) STRAKE_REQUIRES(latch_);
   void run(const Session& session, protocol::MessageNumber number, protocol::ClientMessage& message,
            Time now) STRAKE_REQUIRES(latch_);
-  // Moves it to the end of `run`. Says whether any was parked.
-  [[nodiscard]] bool take_next(Line& run) STRAKE_REQUIRES(parked_latch_);
-  // The session's next message waits behind the one that is parked.
-  void hasten(const Session& session);
-  [[nodiscard]] bool has_parked_messages() const STRAKE_REQUIRES(parked_latch_) {
-    return !continuing_.empty() || !opening_.empty();
-  }
   void carry_out(const Visit& visit, const core::Core::Effects& effects);
 
   core::Core& core_ STRAKE_GUARDED_BY(latch_);
@@ -105,10 +92,7 @@ class CoreGate {
   // Threads that are inside or on their way in. The last to leave sees to what is parked.
   unsigned visitors_ STRAKE_GUARDED_BY(parked_latch_) = 0;
   std::vector<Forced> forced_ STRAKE_GUARDED_BY(parked_latch_);
-  Line continuing_ STRAKE_GUARDED_BY(parked_latch_);
-  Line opening_ STRAKE_GUARDED_BY(parked_latch_);
-  HashMap<const Session*, Line::iterator> openers_ STRAKE_GUARDED_BY(parked_latch_);
-  unsigned passed_ STRAKE_GUARDED_BY(parked_latch_) = 0;  // Have gone before the first that opens.
+  Line parked_ STRAKE_GUARDED_BY(parked_latch_);
   // The last visitor has left messages parked. It changes under that latch.
   alignas(64) std::atomic<bool> deserted_ = false;
 };

@@ -73,7 +73,7 @@ class Service::State {
     const bool is_ping = std::holds_alternative<protocol::Ping>(message.request);
     const bool is_bare = std::holds_alternative<std::monostate>(message.request);
     if (arrival->for_core || !(arrival->view || is_ping || is_bare)) {
-      gate_.submit(session, arrival->number, std::move(message), arrival->awaited);
+      gate_.submit(session, arrival->number, std::move(message));
       return true;
     }
     if (auto& view = arrival->view) {

@@ -178,6 +178,7 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
     plan.server.core.jam = spare.between(1, 3);
     plan.server.core.flowing = spare.between(1, plan.server.core.jam);
   }
+  if (spare.percent(40)) plan.server.core.least_window = spare.between(1, 2);
   return plan;
 }
 

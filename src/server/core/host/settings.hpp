@@ -42,6 +42,11 @@ struct Settings {
   // trip.
   Duration patience_for_expected = 4ms;
 
+  // At least so many updates may be at work at once. More may while, on average, no more than
+  // `usual_queue` messages wait for the core.
+  std::size_t least_window = 48;
+  std::size_t usual_queue = 8;
+
   // So many stalled updates jam a page, and new ones then wait in line. While fewer than `flowing`
   // are stalled, a few start in each turn of the timer. Otherwise one does after each `creep`.
   std::size_t jam = 64;

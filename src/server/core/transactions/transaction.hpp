@@ -63,6 +63,8 @@ struct Transaction : Locker {
 
   // What AdmissionControl knows of it.
   struct Admitting {
+    std::optional<std::int64_t> seated_in;  // An era of the Window.
+    bool awaits_seat = false;
     bool has_asked = false;  // For a lock.
     bool had_turn = false;   // To send its parts.
     bool large = false;      // Known once it asks for room in the log.

@@ -56,6 +56,7 @@ Transaction& Transactions::begin(Session& session, const protocol::Begin& begin,
     session.holder->distrust(0, now + settings_.longest_patience);
   if (!transaction->far && begin.retries <= quick_retries) transaction->set_quick();
   locks_.set_lenient(*transaction, transaction->far);
+  admission_.seats.on_begin(*transaction, now);
   hierarchy_.on_begin(*transaction);
   session.transactions[begin.key] = transaction.get();
   return *transaction;
@@ -138,7 +139,7 @@ bool Transactions::lock_at_once(Transaction& transaction, Wishes& wishes, Time n
   for (const Wish& wish : all) runs += wish.runs();
   if (!transaction.steps.empty() || !hierarchy_.may_ignore(transaction, all.size()) ||
       all.size() > settings_.steps_per_turn || runs > settings_.locked_ranges ||
-      admission_.start.may_hold_back(transaction)) {
+      admission_.may_hold_back(transaction)) {
     return false;
   }
   transaction.reserve(all.size());
@@ -218,8 +219,8 @@ void Transactions::recount(Transaction& transaction) {
 }
 
 Transactions::Progress Transactions::acquire(Transaction& transaction, Time now) {
-  if (admission_.start.holds_back(transaction, now)) {
-    transaction.timeline.enter(Timeline::Stage::locks, now);
+  if (admission_.holds_back(transaction, now)) {
+    if (!transaction.admission.awaits_seat) transaction.timeline.enter(Timeline::Stage::locks, now);
     return Progress::paused;
   }
   Transaction::Step& step = transaction.steps.front();
@@ -398,7 +399,14 @@ void Transactions::wake_at(std::uint64_t id, Time when) {
   reviews_.emplace(when, id);
 }
 
-Transaction* Transactions::next_runnable() {
+void Transactions::start_now(Transaction& holder) {
+  if (!admission_.seats.release(holder)) return;
+  probe<"update started for one that awaits it">();
+  wake(holder.id());
+}
+
+Transaction* Transactions::next_runnable(Time now) {
+  while (const Transaction* seated = admission_.seats.take_next(now)) wake(seated->id());
   if (locks_.has_woken()) {
     for (const std::uint64_t id : locks_.take_woken()) wake(id);
   }

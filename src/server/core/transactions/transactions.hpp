@@ -94,8 +94,10 @@ class Transactions {
   void wake(std::uint64_t id);
   // Wakes it with the timer, once the messages that have arrived are served.
   void wake_at(std::uint64_t id, Time when);
+  // Somebody waits for its locks, so it must not wait for a seat.
+  void start_now(Transaction& holder);
   // A transaction that may be able to go on.
-  [[nodiscard]] Transaction* next_runnable();
+  [[nodiscard]] Transaction* next_runnable(Time now);
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const {
     if (!ended_.empty()) return {};

@@ -106,6 +106,7 @@ void Waits::review(Transaction& waiter, Time now) {
     Transaction& holder = owner(blocker);
     waiter.timeline.blame({holder.session, holder.label});
     if (holder.phase != Phase::running || moved.contains(holder.id())) continue;
+    transactions_.start_now(holder);
     if (const auto again = outwait_holder(waiter, blocker, now)) {
       next = std::min(next, *again);
       if (*again == now) moved.insert(holder.id());
