@@ -53,7 +53,7 @@ struct Parts {
   AdmissionControl admission{settings, locks, store, sessions};
   Transactions transactions{settings, sessions, space, callbacks, locks, admission};
   Trades trades{settings, sessions, space, transactions};
-  Waits waits{settings, sessions, transactions, trades};
+  Waits waits{settings, sessions, transactions, trades, callbacks};
   Adoptions adoptions{settings, sessions, space, transactions};
   Committer committer;
   AccountChanger account_changer{sessions, committer};

@@ -28,7 +28,10 @@ bool Callbacks::call(Session& holder, PageId page, const PageRedo* redo, bool at
     deadlines_.emplace(recall->lease_end, holder.id);
   }
   holder.callbacks.push_back({page, recall->sent_in, recall->lease_end, now});
-  if (pages_[page].unanswered++ == 0) copies_.prolong_contest(page);
+  if (Called& called = pages_[page]; called.unanswered++ == 0) {
+    called.progressed = now;
+    copies_.prolong_contest(page);
+  }
   ++sent_;
   if (at_once) {
     sessions_.wake(holder);
@@ -103,9 +106,11 @@ void Callbacks::settle_oldest(Session& session, Time now) {
   session.callbacks.pop_front();
   Called& called = pages_.at(page);
   called.last_to_answer = session.id;
+  called.progressed = now;
   if (--called.unanswered > 0) return;
   woken_.insert(woken_.end(), called.waiters.begin(), called.waiters.end());
   called.waiters.clear();
+  for (const auto& action : std::exchange(called.actions, {})) action();
   finish({&page, 1});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 #include <deque>
+#include <functional>
 #include <queue>
 #include <vector>
 
@@ -28,6 +29,16 @@ class Callbacks {
   // If not, take_woken() gives `transaction` when it is.
   [[nodiscard]] bool settled(PageId page, std::uint64_t transaction);
   [[nodiscard]] std::vector<std::uint64_t> take_woken() { return std::exchange(woken_, {}); }
+  // Whether a callback of the page is unanswered, and none has been answered for a whole grace.
+  [[nodiscard]] bool is_overdue(PageId page, Time now) const {
+    const Called* called = find_in(pages_, page);
+    return called != nullptr && called->unanswered > 0 &&
+           now >= called->progressed + settings_.first_patience;
+  }
+  // For a page that is not settled.
+  void when_settled(PageId page, std::function<void()> action) {
+    pages_.at(page).actions.push_back(std::move(action));
+  }
   // Whether the page has been called back, and nobody may still have reads of it to disclose.
   [[nodiscard]] bool all_answered(PageId page) const {
     const Called* called = find_in(pages_, page);
@@ -51,7 +62,9 @@ class Callbacks {
   struct Called {
     std::size_t unanswered = 0;
     SessionId last_to_answer = 0;
+    Time progressed;  // The latest answer, or else the first callback.
     std::vector<std::uint64_t> waiters;
+    std::vector<std::function<void()>> actions;
   };
   using Deadline = std::pair<Time, SessionId>;
 

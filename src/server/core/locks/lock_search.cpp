@@ -164,14 +164,20 @@ void LockTable::follow(const Locker& locker, Locker& blocker) {
 }
 
 std::vector<Blocker> LockTable::watch(Locker& locker) {
+  const Locker* ahead = nullptr;
   const auto follow_waiter = [&](const Wait& wait) {
     return any_waiter(locker, *wait.entry, wait.lock, wait.ticket, [&](const Blocker& blocker) {
       follow(locker, *blocker.locker);
+      ahead = blocker.locker;
       return true;
     });
   };
-  if (any_unsettled(locker, follow_waiter)) return {};
+  if (any_unsettled(locker, follow_waiter) && !ahead->certifying_) return {};
   std::vector<Blocker> holders = holders_blocking(locker);
+  if (ahead != nullptr) {
+    std::erase_if(holders, [&](const Blocker& holder) { return holder.locker != ahead; });
+    return holders;
+  }
   // The latest to arrive is likely to be the last to leave.
   follow(locker, *std::ranges::max_element(holders, {}, &Blocker::held_since)->locker);
   return holders;

@@ -123,7 +123,8 @@ class LockTable {
   [[nodiscard]] static bool blocked(const Locker& locker);
   [[nodiscard]] static std::vector<Blocker> holders_blocking(const Locker& locker);
   // Has take_woken() name a blocked locker once the nearest of its blockers moves on. If no waiter
-  // is in its way, gives the holders that are: it falls to this locker to outwait them.
+  // is in its way, gives the holders that are: it falls to this locker to outwait them. So it does
+  // for a certifier that is the nearest waiter, and also holds what it wants.
   [[nodiscard]] static std::vector<Blocker> watch(Locker& locker);
   // Likewise once `blocker` does.
   static void follow(const Locker& locker, Locker& blocker);

@@ -16,7 +16,7 @@ namespace strake::core {
 struct Transaction : Locker {
   enum class Phase : std::uint8_t {
     running,
-    committing,  // Its commit has arrived, so it is no longer overruled. It may lack X locks.
+    committing,  // Its commit has arrived. It may lack X locks.
     certifying,  // It awaits callbacks, readers and room in the log.
     logged,      // Nothing can abort it (C11).
   };

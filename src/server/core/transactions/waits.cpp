@@ -12,6 +12,8 @@ namespace {
 using Phase = Transaction::Phase;
 
 constexpr Duration lessons_last = 10s;
+// At a commit that is past its grace, and may yet get stuck.
+constexpr Duration look_again_after = 4ms;
 // How often a request begins again to spare another, and to spare its own transaction a loss.
 constexpr unsigned restarts_for_others = 8;
 constexpr unsigned restarts_for_itself = 256;
@@ -80,10 +82,34 @@ Time Waits::outwait_rerun(Transaction& holder, Time since, Granule queue, Time n
   return now;
 }
 
+std::optional<PageId> Waits::stuck_at(const Transaction& commit, Time now) const {
+  std::optional<PageId> page = commit.certification.unsettled;
+  if (const Granule awaited = commit.wait.awaited;
+      awaited.level == Level::page && commit.awaits(awaited)) {
+    page = awaited.id;
+  }
+  return page && callbacks_.is_overdue(*page, now) ? page : std::nullopt;
+}
+
+// A commit that waits for a silent client would pass that wait on to the writers of all that it has
+// locked, and they to theirs. So it has only its grace. It keeps the locks on the silent client's
+// page, where another writer would be stuck too. A commit in parts is too dear to run again.
+std::optional<Time> Waits::outwait_commit(const Transaction& waiter, const Blocker& blocker,
+                                          Time now) const {
+  const Transaction& commit = owner(blocker);
+  const bool writes = waiter.phase != Phase::running || waiter.queues_for_turn();
+  if (!writes || waiter.yields || waiter.queues_to_rerun() || commit.parts.size() > 1) return never;
+  if (const Time spent = patience_spent(commit, *blocker.held_since); now < spent) return spent;
+  if (stuck_at(commit, now) && !callbacks_.is_overdue(page_of(blocker.object), now))
+    return std::nullopt;
+  return now + look_again_after;
+}
+
 std::optional<Time> Waits::outwait_holder(const Transaction& waiter, const Blocker& blocker,
                                           Time now) {
   Transaction& holder = owner(blocker);
   const Time since = *blocker.held_since;
+  if (holder.phase != Phase::running) return outwait_commit(waiter, blocker, now);
   if (waiter.queues_to_rerun()) return outwait_rerun(holder, since, waiter.wait.awaited, now);
   if (holder.only_expects(blocker.object)) return outwait_expected(holder, since, now);
   if (const auto again = trades_.ask_to_trade(blocker, waiter, now)) return again;
@@ -105,12 +131,12 @@ void Waits::review(Transaction& waiter, Time now) {
   for (const Blocker& blocker : LockTable::watch(waiter)) {
     Transaction& holder = owner(blocker);
     waiter.timeline.blame({holder.session, holder.label});
-    if (holder.phase != Phase::running || moved.contains(holder.id())) continue;
+    if (holder.phase == Phase::logged || moved.contains(holder.id())) continue;
     transactions_.start_now(holder);
     if (const auto again = outwait_holder(waiter, blocker, now)) {
       next = std::min(next, *again);
       if (*again == now) moved.insert(holder.id());
-    } else if (encloses(holder, waiter)) {
+    } else if (holder.phase == Phase::running && encloses(holder, waiter)) {
       return end_wait_within(holder, waiter, blocker.object);
     } else if (waiter.yields) {
       return transactions_.abort(
@@ -324,10 +350,26 @@ void Waits::break_deadlock(Transaction& waiter, std::vector<Blocker> cycle, Time
   transactions_.abort(loser, failure);
 }
 
+// A rerun would only be stuck again, with its locks. So the answer waits for the silent client.
+void Waits::overrule_commit(Transaction& commit, const Transaction& waiter, ObjectId object,
+                            Time now) {
+  probe<"commit behind a silent client overruled">();
+  const Failure failure{
+      Cause::conflict,
+      fmt::format("{} needed {} while this commit waited for a silent client; run it again",
+                  describe(waiter.owner, waiter.label), describe(object)),
+      object};
+  const Requester requester{commit.session, std::exchange(commit.commit_request, 0)};
+  callbacks_.when_settled(stuck_at(commit, now).value(),
+                          [this, requester, failure] { sessions_.reply(requester, failure); });
+  transactions_.abort(commit, failure);
+}
+
 void Waits::overrule(std::uint64_t id, const Transaction& waiter, ObjectId object, Time now) {
   if (transactions_.find(id) == nullptr) return;  // It was in the way more than once.
   Transaction& holder = *transactions_.find(id);
   ++overrulings_;
+  if (holder.phase != Phase::running) return overrule_commit(holder, waiter, object, now);
   const Failure failure{
       Cause::conflict,
       fmt::format("{} needed {}, which this transaction had held for too long; run it again{}",

@@ -9,8 +9,13 @@ namespace strake::core {
 // has kept another waiting for longer than it may (its *patience*, which the manual calls grace).
 class Waits {
  public:
-  Waits(const Settings& settings, Sessions& sessions, Transactions& transactions, Trades& trades)
-      : settings_(settings), sessions_(sessions), transactions_(transactions), trades_(trades) {}
+  Waits(const Settings& settings, Sessions& sessions, Transactions& transactions, Trades& trades,
+        Callbacks& callbacks)
+      : settings_(settings),
+        sessions_(sessions),
+        transactions_(transactions),
+        trades_(trades),
+        callbacks_(callbacks) {}
 
   // For a transaction that is blocked. It may be aborted.
   void review(Transaction& waiter, Time now);
@@ -38,13 +43,17 @@ class Waits {
   };
 
   [[nodiscard]] Lesson& lesson_of(Granule granule, Time now);
-  // These three give the time to look again, which is `now` if the holder has just let go. Nothing
+  // These four give the time to look again, which is `now` if the holder has just let go. Nothing
   // means that one of the two must lose.
   [[nodiscard]] std::optional<Time> outwait_holder(const Transaction& waiter,
                                                    const Blocker& blocker, Time now);
+  [[nodiscard]] std::optional<Time> outwait_commit(const Transaction& waiter,
+                                                   const Blocker& blocker, Time now) const;
   [[nodiscard]] Time outwait_rerun(Transaction& holder, Time since, Granule queue, Time now);
   // For a holder that only expects to read what another wants.
   [[nodiscard]] Time outwait_expected(Transaction& holder, Time since, Time now);
+  // The page at which a commit waits for a client that does not answer its callback.
+  [[nodiscard]] std::optional<PageId> stuck_at(const Transaction& commit, Time now) const;
   void review_expecting(Transaction& waiter, Time now);
   // For a waiter that runs within the holder.
   void end_wait_within(Transaction& holder, Transaction& waiter, ObjectId object);
@@ -54,6 +63,7 @@ class Waits {
   [[nodiscard]] bool make_way(const Transaction& waiter, const Blocker& blocker,
                               unsigned most_restarts, Time now);
   void overrule(std::uint64_t id, const Transaction& waiter, ObjectId object, Time now);
+  void overrule_commit(Transaction& commit, const Transaction& waiter, ObjectId object, Time now);
   // For a lock that it took at `since`.
   [[nodiscard]] Time patience_spent(const Transaction& holder, Time since) const;
   [[nodiscard]] Time safe_until(Transaction& holder, Time since, const Transaction& waiter,
@@ -65,6 +75,7 @@ class Waits {
   Sessions& sessions_;
   Transactions& transactions_;
   Trades& trades_;
+  Callbacks& callbacks_;
   LockTable& locks_ = transactions_.locks();
   std::uint64_t deadlocks_ = 0;
   std::uint64_t overrulings_ = 0;
