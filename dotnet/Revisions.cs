@@ -67,6 +67,18 @@ public sealed unsafe partial class Database
         return new(name, id);
     }
 
+    /// <summary>Names the present state for a while. The server then drops the revision by itself.</summary>
+    /// <exception cref="AlreadyExistsException">A revision has that name.</exception>
+    public Revision CreateRevision(string name, TimeSpan expiresAfter, CancellationToken cancellationToken = default)
+    {
+        using var scope = new CancellationScope(cancellationToken);
+        ulong milliseconds = Arguments.Milliseconds(expiresAfter, nameof(expiresAfter));
+        Bytes text = name;
+        uint id;
+        fixed (byte* data = text) handle.Check(strake_create_expiring_revision(handle.Raw, text.At(data), milliseconds, &id));
+        return new(name, id);
+    }
+
     /// <summary>For administrators. Its open views get <see cref="SnapshotExpiredException"/>.</summary>
     /// <exception cref="NotFoundException">There is no such revision.</exception>
     public void DropRevision(Revision revision, CancellationToken cancellationToken = default)

@@ -191,3 +191,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 169 [A second reading of the changed tests](169-changed-tests.md)
 - 200 [Readers on a standby](200-readers-on-a-standby.md)
 - 205 [Forged large objects](205-forged-large-objects.md)
+- 206 [The administrator's day](206-the-administrators-day.md)

@@ -90,6 +90,7 @@ internal static unsafe partial class Native
     [DllImport(Library)] public static extern ErrorCode strake_check_outs(nint db, nint* list);
     [DllImport(Library)] public static extern ErrorCode strake_check_outs_next(nint list, strake_check_out_info** info);
     [DllImport(Library)] public static extern ErrorCode strake_create_revision(nint db, strake_bytes name, uint* id);
+    [DllImport(Library)] public static extern ErrorCode strake_create_expiring_revision(nint db, strake_bytes name, ulong expires_after_ms, uint* id);
     [DllImport(Library)] public static extern ErrorCode strake_drop_revision(nint db, strake_revision* revision);
     [DllImport(Library)] public static extern ErrorCode strake_revisions(nint db, nint* list);
     [DllImport(Library)] public static extern ErrorCode strake_revisions_next(nint list, strake_revision_info** info);

@@ -172,6 +172,9 @@ class Database {
   // empty name; LimitExceeded for one of over 200 bytes, or if the account has its share; and what
   // update() does.
   Revision create_revision(std::string_view name);
+  // The server drops this one by itself after so long. Throws Misuse unless that is from 1 ms to
+  // 100 years.
+  Revision create_revision(std::string_view name, std::chrono::milliseconds expires_after);
   // For administrators. Its open views get SnapshotExpired. Throws NotFound or Denied.
   void drop_revision(const Revision& revision);
   // Oldest first.

@@ -377,6 +377,9 @@ strake_code strake_check_outs_next(strake_check_out_list* list, const strake_che
 
 /* `id` may be null. */
 strake_code strake_create_revision(strake_db* db, strake_bytes name, uint32_t* id);
+/* Likewise, but the server drops it by itself after so long. */
+strake_code strake_create_expiring_revision(strake_db* db, strake_bytes name,
+                                            uint64_t expires_after_ms, uint32_t* id);
 strake_code strake_drop_revision(strake_db* db, const strake_revision* revision);
 
 typedef struct strake_revision_info {

@@ -10,9 +10,13 @@ py::object from_revision(const Revision& revision) {
   return to_pair(value_class("Revision"), to_str(revision.name), py::int_(revision.id));
 }
 
-py::object create_revision(Handle<Database>& self, const Text& name) {
+py::object create_revision(Handle<Database>& self, const Text& name, py::handle expires_after) {
+  const auto span =
+      expires_after.is_none() ? std::nullopt : std::optional(to_duration(expires_after));
   Revision made;
-  self.commit_with([&](Database& database) { made = database.create_revision(name.text); });
+  self.commit_with([&](Database& database) {
+    made = span ? database.create_revision(name.text, *span) : database.create_revision(name.text);
+  });
   return from_revision(made);
 }
 
@@ -46,7 +50,8 @@ Revision to_revision(py::handle value) {
 
 void define_revisions(py::class_<Handle<Database>, std::shared_ptr<Handle<Database>>>& type) {
   using namespace py::literals;
-  type.def("create_revision", create_revision, "name"_a)
+  type.def("create_revision", create_revision, "name"_a, py::kw_only(),
+           "expires_after"_a = py::none())
       .def("drop_revision", drop_revision, "revision"_a)
       .def("revisions", list_revisions);
 }

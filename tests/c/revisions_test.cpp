@@ -9,6 +9,10 @@ TEST_F(CRevisions, AreMadeListedViewedAndDropped) {
   strake_revision issued{strake_text("B")};
   EXPECT_OK(strake_create_revision(c_db, issued.name, &issued.id));
   EXPECT_FAILS(strake_create_revision(c_db, issued.name, nullptr), STRAKE_ALREADY_EXISTS, "B");
+  EXPECT_FAILS(strake_create_expiring_revision(c_db, issued.name, 60'000, nullptr),
+               STRAKE_ALREADY_EXISTS, "B");
+  EXPECT_FAILS(strake_create_expiring_revision(c_db, issued.name, 0, nullptr), STRAKE_MISUSE,
+               "expire");
   set(db, ObjectId{bolt}, "longer bolt");
   strake_view_options options{.size = sizeof options, .revision = &issued};
   EXPECT_EQ(read(begin_view(&options), bolt), "bolt");

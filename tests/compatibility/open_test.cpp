@@ -115,7 +115,9 @@ TEST_P(Compatibility, TheFirstGrantFindsTheOwnersOfItsChunksAndTrees) {
   const Revision upgraded = editor.create_revision("upgraded");
   editor.update([](Transaction& tx) { tx.erase(tx.lookup("old of 5000").value()); });
 
+  EXPECT_THAT(run_at(url_of(), {"ls"}), prints(HasSubstr("--survey")));
   EXPECT_THAT(grant({"write", "old"}), HasSubstr("the first grant reads all of it"));
+  EXPECT_THAT(run_at(url_of(), {"ls", "--survey"}), prints(testing::Not(HasSubstr("--survey"))));
   server.restart();
   EXPECT_THAT(grant({"write", "--index", "old"}), testing::Not(HasSubstr("the first grant")));
   const auto old_block = [](View& view) {

@@ -14,6 +14,13 @@ internal sealed class RevisionTests : Fixture
         Throws<NotFoundException>(() => db.BeginView(byName));
     }
 
+    public void ARevisionCanExpire()
+    {
+        db.DropRevision(db.CreateRevision(unique, TimeSpan.FromHours(1)));
+        Revision brief = db.CreateRevision(unique, TimeSpan.FromMilliseconds(1));
+        while (db.Revisions().Any(info => info.Revision == brief)) Thread.Sleep(10);
+    }
+
     public void DifferencesAreListedAndReverted()
     {
         var (index, doomed) = db.Update(tx => (tx.CreateIndex(unique), tx.Create(file, "doomed")));

@@ -9,6 +9,9 @@ add_dependencies(operations_test operations_faults)
 target_compile_definitions(operations_test PRIVATE STRAKE_SOURCE="${PROJECT_SOURCE_DIR}"
                            STRAKE_FAULTS="$<TARGET_FILE:operations_faults>")
 
+add_test(NAME Alerts.FireWhenTheyShould
+  COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts.yml)
+
 add_test(NAME FullDisk.RefusesCommitsServesReadsAndRecovers
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/full_disk ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set_tests_properties(FullDisk.RefusesCommitsServesReadsAndRecovers PROPERTIES

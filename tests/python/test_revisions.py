@@ -1,5 +1,6 @@
 """Revisions and revert, and the example that shows them."""
 
+import time
 from pathlib import Path
 
 import strake
@@ -9,6 +10,13 @@ EXAMPLE = Path(__file__).parent / "../../examples/design_freeze.py"
 
 
 class RevisionTest(ServerTest):
+    def test_one_that_has_expired_gives_up_its_name(self):
+        self.assertRaises(strake.Misuse, self.db.create_revision, "nightly", expires_after=0)
+        first = self.db.create_revision("nightly", expires_after=0.001)
+        while first in [listed.revision for listed in self.db.revisions()]:
+            time.sleep(0.01)
+        self.db.drop_revision(self.db.create_revision("nightly", expires_after=3600))
+
     def test_one_is_listed_viewed_and_dropped_by_value_or_by_name(self):
         issued = self.db.create_revision("B")
         self.db.update(lambda tx: tx.write(self.bolt, b"longer"))

@@ -124,5 +124,11 @@ TEST_F(LimitedReading, OnceUngrantReturnsItsCacheAnswersNoMore) {
   }
 }
 
+TEST_F(Yard, TheStatusCountsAReadThatIsDenied) {
+  EXPECT_THROW(std::ignore = read(sub, secret.parts[0]), Denied);
+  EXPECT_THAT(ask({"status"}), prints(HasSubstr("1 denied")));
+  EXPECT_THAT(run_at(sub_url, {"ls"}), fails(denied, "sub is limited"));
+}
+
 }  // namespace
 }  // namespace strake::test

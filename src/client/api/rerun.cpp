@@ -26,9 +26,12 @@ class Reruns {
   // throws the failure again. `attempt` has ended, or is null if it could not begin.
   void pause_or_throw(Time began, const Attempt* attempt) {
     try {
+      inherited_.lost_over.reset();
       throw;
-    } catch (const Conflict&) {
+    } catch (const Conflict& conflict) {
       if (is_late_since(client_.now())) throw;
+      inherited_.lost_over =
+          conflict.object() != ObjectId{} ? conflict.object() : inherited_.last_loss;
       // One loss may be bad luck. After two, an update that wrote the object that it lost queues
       // with others that lose thereabouts.
       inherited_.queues = ++losses_ >= 2;

@@ -142,6 +142,19 @@ std::optional<PageId> find_root(client::Work& view, IndexId index) try {
   return std::nullopt;
 }
 
+Revision make_revision(const std::shared_ptr<client::Client>& client, std::string_view name,
+                       std::optional<std::chrono::milliseconds> expires_after) {
+  check_revision_name(name);
+  Revision made{std::string(name)};
+  const auto body = [&](const std::shared_ptr<api::Attempt>& attempt) {
+    // Ids that counted up would come again after a restore.
+    made.id = static_cast<std::uint32_t>(boost::hash_value(attempt->id().to_string())) | 1U;
+    attempt->open().work.change_revision({.revision = made, .expires_after = expires_after});
+  };
+  api::run_update(client, body, {.label = "creating a revision"});
+  return made;
+}
+
 }  // namespace
 
 std::uint32_t api::join(client::Work& view, const Revision& revision) {
@@ -161,15 +174,14 @@ std::vector<Difference> api::DifferenceStream::next_batch() {
 }
 
 Revision Database::create_revision(std::string_view name) {
-  check_revision_name(name);
-  Revision made{std::string(name)};
-  const auto body = [&](const std::shared_ptr<api::Attempt>& attempt) {
-    // Ids that counted up would come again after a restore.
-    made.id = static_cast<std::uint32_t>(boost::hash_value(attempt->id().to_string())) | 1U;
-    attempt->open().work.change_revision({made});
-  };
-  api::run_update(client(), body, {.label = "creating a revision"});
-  return made;
+  return make_revision(client(), name, std::nullopt);
+}
+
+Revision Database::create_revision(std::string_view name, std::chrono::milliseconds expires_after) {
+  if (expires_after.count() <= 0 || expires_after > protocol::longest_expiry) {
+    throw Misuse("a revision may expire after 1 ms to 100 years; give no time to keep it for good");
+  }
+  return make_revision(client(), name, expires_after);
 }
 
 void Database::drop_revision(const Revision& revision) {
@@ -180,7 +192,7 @@ void Database::drop_revision(const Revision& revision) {
   api::run_update(client(), body, {.label = "dropping a revision"});
 }
 
-std::vector<RevisionInfo> Database::revisions() { return client()->revisions(); }
+std::vector<RevisionInfo> Database::revisions() { return client()->revisions().all; }
 
 void Database::run_view(const std::function<void(View&)>& body, const Revision& revision) {
   Revision same = revision;  // No rerun may read a later one of that name.

@@ -107,10 +107,14 @@ protocol::CheckOuts Client::check_outs() {
   return insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{});
 }
 
-std::vector<RevisionInfo> Client::revisions() {
+protocol::Revisions Client::revisions() {
   Lock lock(mutex_);
-  return insist<protocol::Revisions>(lock, protocol::RevisionRequest(protocol::ListRevisions{}))
-      .all;
+  return insist<protocol::Revisions>(lock, protocol::RevisionRequest(protocol::ListRevisions{}));
+}
+
+protocol::Sizes Client::sizes(ExtentIndex first) {
+  Lock lock(mutex_);
+  return insist<protocol::Sizes>(lock, protocol::AskSizes{first});
 }
 
 void Client::note_finished(protocol::BackupFinished backup) {

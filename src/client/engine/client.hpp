@@ -56,7 +56,8 @@ class Client final : private Link::Listener {
   [[nodiscard]] Verdict outcome(const TransactionId& id);
   [[nodiscard]] std::string status_json();
   [[nodiscard]] protocol::CheckOuts check_outs();
-  [[nodiscard]] std::vector<RevisionInfo> revisions();
+  [[nodiscard]] protocol::Revisions revisions();
+  [[nodiscard]] protocol::Sizes sizes(ExtentIndex first);
   // For an administrator. It waits out a restart of the server.
   void note_finished(protocol::BackupFinished backup);
   // An administrator's. See protocol/rights.hpp.

@@ -1,8 +1,16 @@
 #include "model/revision.hpp"
 
+#include <algorithm>
+
 #include "base/codec.hpp"
 
 namespace strake {
+
+std::optional<std::chrono::system_clock::time_point> expiry_of(
+    std::uint32_t id, std::span<const RevisionExpiry> all) {
+  const auto found = std::ranges::find(all, id, &RevisionExpiry::id);
+  return found != all.end() ? std::optional(found->time) : std::nullopt;
+}
 
 Redo redo_of(const RevisionOrder& order) {
   RedoBuilder redo;

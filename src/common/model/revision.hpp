@@ -24,7 +24,21 @@ struct RevisionDrop {
   std::uint32_t id = 0;
 };
 
-using RevisionOrder = std::variant<RevisionRecord, RevisionDrop>;
+// The server drops that revision once its clock has passed the time. This is stored too.
+struct RevisionExpiry {
+  std::uint32_t id = 0;
+  std::chrono::system_clock::time_point time;
+};
+
+struct ExpiringRevision {
+  RevisionRecord record;
+  std::chrono::system_clock::time_point expires;
+};
+
+using RevisionOrder = std::variant<RevisionRecord, RevisionDrop, ExpiringRevision>;
+
+[[nodiscard]] std::optional<std::chrono::system_clock::time_point> expiry_of(
+    std::uint32_t id, std::span<const RevisionExpiry> all);
 
 [[nodiscard]] Redo redo_of(const RevisionOrder& order);
 // Nothing unless the part is just that.

@@ -119,7 +119,7 @@ struct UnknownReply {
 
 using Reply = std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status,
                            Inventory, BackupDate, FreshPages, AsidePages, CheckOuts, Revisions,
-                           Joined, Differences, GrantsChanged, Grants, Owners, UnknownReply>;
+                           Joined, Differences, GrantsChanged, Grants, Owners, Sizes, UnknownReply>;
 
 struct Anchor {
   Key key = 0;

@@ -9,6 +9,7 @@
 #include "protocol/check_outs.hpp"
 #include "protocol/revisions.hpp"
 #include "protocol/rights.hpp"
+#include "protocol/sizes.hpp"
 
 // What a client sends after its Hello. docs/internals/protocol.md tells how the pieces work
 // together.
@@ -43,6 +44,7 @@ struct Begin {
   std::vector<Reserved> reserved;  // To lock in this order, before any request is answered.
   Duration round_trip = Duration::max();  // The shortest that its client has seen.
   std::vector<PageObjects> expected;      // What it is likely to read from the cache.
+  std::optional<ObjectId> lost_over{};    // If its last attempt lost a conflict. For the status.
 };
 
 // An update gives up its lock on a leaf's header. In its place the server keeps absent the keys
@@ -291,7 +293,7 @@ using Request =
     std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, CommitPart, Commit,
                  AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot,
                  AskInventory, End, Identify, Enclose, NoteBackup, CheckChunks, BackupFinished,
-                 AskAside, ListCheckOuts, RevisionRequest, RightsRequest, UnknownRequest>;
+                 AskAside, ListCheckOuts, RevisionRequest, RightsRequest, AskSizes, UnknownRequest>;
 
 struct ClientMessage {
   static constexpr bool extensible = true;

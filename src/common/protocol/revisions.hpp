@@ -2,9 +2,7 @@
 #include <variant>
 #include <vector>
 
-#include <strake/revision.hpp>
-
-#include "model/address.hpp"
+#include "model/revision.hpp"
 
 // The messages about revisions.
 namespace strake::protocol {
@@ -14,7 +12,10 @@ namespace strake::protocol {
 struct RevisionChange {
   Revision revision;
   bool drops = false;
+  std::optional<std::chrono::milliseconds> expires_after{};
 };
+
+inline constexpr std::chrono::milliseconds longest_expiry = std::chrono::years(100);
 
 struct ListRevisions {};  // Answered by Revisions.
 
@@ -48,6 +49,7 @@ using RevisionRequest = std::variant<ListRevisions, JoinRevision, Compare>;
 
 struct Revisions {
   std::vector<RevisionInfo> all;  // Oldest first.
+  std::vector<RevisionExpiry> expiries{};
 };
 
 struct Joined {

@@ -10,6 +10,7 @@
 
 #include "base/probe.hpp"
 #include "core/dispatch.hpp"
+#include "core/requests/requests.hpp"
 #include "core/runner.hpp"
 #include "core/sessions/proofs.hpp"
 #include "core/sessions/shares.hpp"
@@ -479,6 +480,7 @@ void Core::on_timer(Time now) {
   core.admission.arrival.on_timer(now);
   core.watches.on_timer(now);
   if (core.settings.on_standby) core.tell_store_of_views(now);
+  if (Session* dropper = drop_expired_revision(core, now)) core.expel(*dropper, std::nullopt, now);
   core.settle(now);
 }
 

@@ -12,6 +12,7 @@ void start(const Exchange& exchange, protocol::Begin& begin, bool enclosed) {
   exchange.require_new(begin.key);
   require(begin.label.size() <= limits::label, "a label is too long");
   Transaction& transaction = core.transactions.begin(session, begin, now);
+  if (begin.lost_over) core.reruns.note(describe(session, begin.label), *begin.lost_over, now);
   if (!exchange.may_write()) return;
   if (begin.last_loss != ObjectId{}) core.contested.note_loss(session.id, begin.last_loss, now);
   // An update within another must not come to wait for it.

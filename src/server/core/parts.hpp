@@ -4,7 +4,9 @@
 #include "core/commit/committer.hpp"
 #include "core/locks/contested_objects.hpp"
 #include "core/rights/authority.hpp"
+#include "core/sessions/failure_counts.hpp"
 #include "core/transactions/adoptions.hpp"
+#include "core/transactions/rerun_tally.hpp"
 
 namespace strake::core {
 
@@ -17,6 +19,7 @@ struct Traffic {
   SharedLatencies fetch_memory;
   SharedLatencies fetch_disk;
   SharedLatencies fetch_scan;
+  FailureCounts failures;
 };
 
 // All of the core's state. Each part uses only those above it.
@@ -42,7 +45,7 @@ struct Parts {
   Sessions sessions{settings, visible};
   SpaceMap space{store.recovered_extents()};
   Occupancy occupancy{space, store, !settings.on_standby};
-  CheckOutTable check_out_table{space, sessions, visible};
+  CheckOutTable check_out_table{space, sessions, visible, authority.names()};
   ClaimTable claims{&check_out_table};
   CheckOuts check_outs{check_out_table, store, sessions, space, claims};
   ContestedObjects contested{settings.contested_objects};
@@ -65,6 +68,7 @@ struct Parts {
   std::vector<Requester> status_requesters;
   HashMap<std::string, std::size_t> fences;  // On other sessions' ids, by the account that asked.
   Latencies fetch_locks;
+  RerunTally reruns;
   Traffic traffic;
 };
 

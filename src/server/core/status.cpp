@@ -7,10 +7,11 @@ namespace {
 
 constexpr std::size_t most_waits = 1000;
 constexpr std::size_t most_hot_pages = 10;
+constexpr std::size_t most_reruns = 100;
 
 }  // namespace
 
-Report::Report(const Parts& core, Time now, Detail detail)
+Report::Report(Parts& core, Time now, Detail detail)
     : state(core.publisher.witness()),
       time_of_day(core.store.time_of_day()),
       callback_delays(core.callbacks.delays()),
@@ -30,13 +31,15 @@ Report::Report(const Parts& core, Time now, Detail detail)
                {"locks_granted", core.transactions.locks().grants()},
                {"deadlocks", core.waits.deadlocks()},
                {"overrulings", core.waits.overrulings()},
+               {"reruns", core.reruns.total()},
                {"open_transactions", core.transactions.all().size()},
                {"locked_granules", core.transactions.locks().size()},
                {"check_out_bytes", core.check_out_table.bytes()},
                {"watches", core.watches.size()},
                {"watch_lapses", core.watches.lapses()},
                {"tracked_runs", core.copies.size()},
-               {"held_ranges", core.copies.held_ranges()}} {
+               {"held_ranges", core.copies.held_ranges()}},
+      failures(core.traffic.failures.all()) {
   add_totals(core, now);
   add_waits(core.transactions, core.sessions, now);
   if (detail == Detail::totals) return;
@@ -47,10 +50,31 @@ Report::Report(const Parts& core, Time now, Detail detail)
   for (const HotPages::Page& page : core.publisher.notifier().hottest(most_hot_pages, now)) {
     hot_pages.push_back({page, core.sessions.name(page.last_writer)});
   }
+  for (RerunTally::Row& row : core.reruns.worst(most_reruns, now)) {
+    const Duration ago = now - row.last;
+    reruns.push_back({std::move(row), ago});
+  }
+  add_places(core.authority.names(), core.store.owners());
+}
+
+void Report::add_places(CatalogueNames& names, const storage::PageOwners& owners) {
+  std::map<Resource, std::string> known{{Resource(), ""}};
+  const auto place_of = [&](PageId page) {
+    const Resource resource = page != 0 ? owners.resource_of(page) : Resource();
+    const auto [entry, is_new] = known.try_emplace(resource);
+    if (!is_new) return entry->second;
+    const bool is_upload = resource.kind == Resource::Kind::upload;
+    return entry->second = is_upload ? "an upload" : names.describe(resource);
+  };
+  for (Wait& wait : waits) wait.place = place_of(page_of(wait.object));
+  for (Rerun& rerun : reruns) rerun.place = place_of(page_of(rerun.counts.object));
+  for (HotPage& page : hot_pages) page.place = place_of(page.counts.page);
+  for (Claim& claim : claims) claim.place = place_of(page_of(claim.first));
 }
 
 std::size_t Report::weight() const {
-  std::size_t bytes = sizeof(Report) + laggards.size() * sizeof(Laggard);
+  std::size_t bytes =
+      sizeof(Report) + laggards.size() * sizeof(Laggard) + reruns.size() * sizeof(Rerun);
   for (const Client& row : clients)
     bytes += sizeof(row) + row.label.size() + row.release.size() + row.peer.address.size();
   for (const Wait& row : waits) bytes += sizeof(row) + row.waiter.size() + row.holder.size();

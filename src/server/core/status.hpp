@@ -25,6 +25,12 @@ struct Report {
     ObjectId object{};
     SessionId holder_session = 0;
     std::string holder;
+    std::string place{};  // The object's file or index.
+  };
+  struct Rerun {
+    RerunTally::Row counts;
+    Duration ago{};
+    std::string place{};
   };
   struct Laggard {
     SessionId session = 0;
@@ -36,6 +42,7 @@ struct Report {
   struct HotPage {
     HotPages::Page counts;
     std::string last_writer;
+    std::string place{};
   };
   struct Reader {
     SessionId session = 0;
@@ -51,6 +58,7 @@ struct Report {
     std::uint64_t objects = 0;
     std::size_t ranges = 0;
     Duration age{};
+    std::string place{};
   };
 
   struct Totals {
@@ -65,7 +73,7 @@ struct Report {
   enum class Detail : std::uint8_t { rows, totals };
 
   Report() = default;  // Of a server that does not serve.
-  Report(const Parts& core, Time now, Detail detail = Detail::rows);
+  Report(Parts& core, Time now, Detail detail = Detail::rows);
   [[nodiscard]] std::string to_json(const StoreStatus& store, const HostReport& host) const;
   // About the bytes that it takes, or that were read to make it.
   [[nodiscard]] std::size_t weight() const;
@@ -74,6 +82,7 @@ struct Report {
   Totals totals;
   std::vector<Client> clients;
   std::vector<Wait> waits;
+  std::vector<Rerun> reruns;
   std::vector<Laggard> laggards;
   std::vector<HotPage> hot_pages;
   std::vector<Reader> snapshots;
@@ -89,12 +98,14 @@ struct Report {
   CommitTimes::Histograms commit_waits;
   AdmissionControl::Figures admission;
   std::vector<std::pair<const char*, std::uint64_t>> counters;
+  std::vector<std::pair<const char*, std::uint64_t>> failures = FailureCounts().all();
 
  private:
   void add_totals(const Parts& core, Time now);
   void add_session(const Session& session, Time now);
   void add_waits(const Transactions& transactions, const Sessions& sessions, Time now);
   void add_claims(const ClaimTable& table, Time now);
+  void add_places(CatalogueNames& names, const storage::PageOwners& owners);
 };
 
 }  // namespace strake::core

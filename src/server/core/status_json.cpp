@@ -17,6 +17,8 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 // Many readers of JSON round a number above 2^53.
 std::string in_quotes(ObjectId id) { return fmt::to_string(fmt::underlying(id)); }
 
+Json null_if_empty(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
 Json describe(const Report::Totals& totals) {
   return {{"sessions", totals.sessions},
           {"claims", totals.claims},
@@ -40,7 +42,17 @@ Json describe(const Report::Wait& wait) {
           {"seconds", seconds(wait.waited)},
           {"object", in_quotes(wait.object)},
           {"holder_session", wait.holder_session},
-          {"holder", wait.holder}};
+          {"holder", wait.holder},
+          {"in", null_if_empty(wait.place)}};
+}
+
+Json describe(const Report::Rerun& rerun) {
+  const ObjectId object = rerun.counts.object;
+  return {{"who", rerun.counts.who},
+          {"reruns", rerun.counts.reruns},
+          {"last_seconds_ago", seconds(rerun.ago)},
+          {"mostly_over", object != ObjectId{} ? Json(in_quotes(object)) : Json()},
+          {"in", null_if_empty(rerun.place)}};
 }
 
 Json describe(const Report::Laggard& laggard) {
@@ -55,7 +67,8 @@ Json describe(const Report::HotPage& page) {
   return {{"page", page.counts.page},
           {"writes", page.counts.writes},
           {"copies_outdated", page.counts.outdated},
-          {"last_writer", page.last_writer}};
+          {"last_writer", page.last_writer},
+          {"in", null_if_empty(page.place)}};
 }
 
 Json describe(const Report::Reader& reader) {
@@ -71,7 +84,8 @@ Json describe(const Report::Claim& claim) {
           {"holder", claim.holder},
           {"first_object", in_quotes(claim.first)},
           {"objects", claim.objects},
-          {"seconds", seconds(claim.age)}};
+          {"seconds", seconds(claim.age)},
+          {"in", null_if_empty(claim.place)}};
 }
 
 struct AgedCheckOut {
@@ -174,6 +188,9 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
             {"commit", state.commit},
             {"release", protocol::Release::own().name},
             {"cpu_seconds", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
+            {"resident_bytes", host.resident_bytes},
+            {"disk_free_bytes", host.free_bytes},
+            {"backup_age_seconds", host.backup_age ? Json(seconds(*host.backup_age)) : Json()},
             {"metrics", host.metrics_address},
             {"problems", problems(store, host)},
             {"notes", host.notes},
@@ -182,9 +199,11 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
   if (host.archive) {
     json["archive"] = {{"commit", host.archive->through},
                        {"lag_bytes", store.kept_log_bytes},
+                       {"lag_limit_bytes", store.kept_log_limit},
                        {"gaps", host.archive->gaps}};
   }
   for (const auto& [name, value] : counters) json["counters"][name] = value;
+  for (const auto& [cause, count] : failures) json["failures"][cause] = count;
   json["latencies"] = {{"log_flush", describe(host.flushes)},
                        {"worker_wait", describe(host.worker_waits)},
                        {"callback", describe(callback_delays)},
@@ -196,13 +215,15 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
                        {"commit_locks", describe(commit_waits.locks)},
                        {"commit_callbacks", describe(commit_waits.callbacks)},
                        {"commit_room", describe(commit_waits.room)},
-                       {"commit_log", describe(commit_waits.log)}};
+                       {"commit_log", describe(commit_waits.log)},
+                       {"commit", describe(commit_waits.whole)}};
   json["threads"] = Json::object();
   for (const HostReport::Threads& threads : host.threads) {
     json["threads"][threads.kind] = describe(threads);
   }
   json["totals"] = describe(totals);
   json["lock_waits"] = describe(waits, &Wait::waited);
+  json["reruns"] = describe(reruns, [](const Rerun& rerun) { return rerun.counts.reruns; });
   json["slow_callbacks"] = describe(laggards, &Laggard::delay);
   json["hot_pages"] = describe(hot_pages, [](const HotPage& page) { return page.counts.outdated; });
   json["claims"] = describe(claims, &Claim::age);

@@ -142,6 +142,7 @@ std::vector<std::string> Folder::own_files() {
   std::vector<std::string> names{
       accounts_file,   newest_accounts_file, upgraded_file,           behind_file,
       superseded_file, archive_link_file,    ArchiveState::file_name, MemberFile::name};
+  names.insert(names.end(), {last_backup_file, draft_of(last_backup_file)});
   std::ranges::copy(numbering_files, std::back_inserter(names));
   std::ranges::copy(completing_files(), std::back_inserter(names));
   return names;

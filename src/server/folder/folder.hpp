@@ -17,6 +17,8 @@ void make_folder(const std::filesystem::path& path);
 // whether or not a server is running. Calls throw DiskError, or Corrupt for a damaged file.
 class Folder {
  public:
+  static constexpr const char* last_backup_file = "last-backup";
+
   // Makes an empty database with one administrator. Throws WrongFolder if the folder holds a
   // database, a backup or an archive.
   static void create(const std::filesystem::path& path);

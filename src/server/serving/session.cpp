@@ -223,6 +223,7 @@ void Session::track(const Gathering& gathering, protocol::Pages& pages) {
 void Session::send(protocol::ServerMessage message) {
   message.seen = told_seen_ = seen_;
   dependencies_.traffic.messages_sent.fetch_add(1, std::memory_order_relaxed);
+  dependencies_.traffic.failures.note(message, holder_->access != nullptr);
   transport_->send(std::move(message));
 }
 

@@ -221,6 +221,7 @@ StoreStatus Store::status() const {
           .backlog_bytes = state.contents.backlog.weight(),
           .backlog_limit = state.maintenance.backlog_limit(),
           .kept_log_bytes = state.tail.held_bytes(),
+          .kept_log_limit = state.options.kept_log_bytes,
           .scrubbed_pages = state.maintenance.scrubbed_pages(),
           .disk_full = state.space.full(),
           .damage = state.contents.index.damage().summary(revised.all),

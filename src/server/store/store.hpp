@@ -13,6 +13,7 @@
 #include "model/aside.hpp"
 #include "model/epoch.hpp"
 #include "model/redo.hpp"
+#include "model/revision.hpp"
 #include "model/sequence.hpp"
 #include "store/accounts.hpp"
 #include "store/as_member.hpp"
@@ -77,6 +78,7 @@ struct RevisionList {
   std::vector<RevisionInfo> all;  // Oldest first.
   std::uint64_t bytes = 0;        // Of all, counting each page that they share once.
   std::uint64_t limit = 0;        // StoreOptions::revision_bytes.
+  std::vector<RevisionExpiry> expiries{};
 };
 
 // Counts the appends since the store was opened, from 1.
@@ -125,6 +127,7 @@ struct StoreStatus {
   std::uint64_t backlog_bytes = 0;   // What the cleaner has yet to fold into pages.
   std::uint64_t backlog_limit = 0;   // Commits wait at this much.
   std::uint64_t kept_log_bytes = 0;  // For the follower.
+  std::uint64_t kept_log_limit = 0;
   std::uint64_t scrubbed_pages = 0;
   bool disk_full = false;
   std::string damage;  // Says which pages and revisions have been found damaged, if any.

@@ -35,6 +35,7 @@ BackupReader::BackupReader(const std::filesystem::path& folder) : folder_(open_b
   if (has_epoch) epoch_ = file.next<std::uint64_t>();
   if (auto listed = file.next<std::vector<SavedRevision>>()) revisions_ = std::move(*listed);
   if (auto listed = file.next<std::vector<UnsavedRevision>>()) left_out_ = std::move(*listed);
+  if (auto listed = file.next<std::vector<RevisionExpiry>>()) expiries_ = std::move(*listed);
   while (auto listed = file.next<ExtentOwners>()) owners_.push_back(std::move(*listed));
   if (!manifest || !manifest->inventory.credentials || has_epoch != epoch_.has_value() ||
       !std::ranges::is_sorted(revisions_, {}, &SavedRevision::page_files) ||

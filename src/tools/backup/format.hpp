@@ -21,7 +21,8 @@ struct PageRecord {
 
 // Except in format 1, a second record follows: the epoch that made the commit. From format 4 on, a
 // third lists the revisions that it has, oldest first, and a fourth those that it lacks. From
-// format 6 on, each further record has the owners of one extent's pages.
+// format 6 on, a fifth says when revisions expire, and each further one has the owners of one
+// extent's pages.
 struct Manifest {
   protocol::Inventory inventory;
   WallTime taken;                       // Just after the state was chosen.
@@ -55,6 +56,7 @@ class BackupReader {
   // In format 1 the time is that of the machine that took the backup.
   [[nodiscard]] bool dated_by_server() const { return epoch_.has_value(); }
   [[nodiscard]] const std::vector<UnsavedRevision>& left_out() const { return left_out_; }
+  [[nodiscard]] const std::vector<RevisionExpiry>& expiries() const { return expiries_; }
   [[nodiscard]] const std::vector<ExtentOwners>& owners() const { return owners_; }
   // Gives the pages of each revision in turn, followed by its record, and then those of the
   // backup's state. For the first of these it gives all that are not empty, and for the others
@@ -69,6 +71,7 @@ class BackupReader {
   std::optional<std::uint64_t> epoch_;
   std::vector<SavedRevision> revisions_;
   std::vector<UnsavedRevision> left_out_;
+  std::vector<RevisionExpiry> expiries_;
   std::vector<ExtentOwners> owners_;
 };
 

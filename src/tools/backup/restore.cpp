@@ -62,7 +62,9 @@ class Restorer {
     };
     const auto make_revision = [&](const RevisionRecord& record) {
       end_state();
-      database_.commit(std::array{redo_of(record)});
+      const auto expires = expiry_of(record.revision.id, backup.expiries());
+      database_.commit(
+          std::array{expires ? redo_of(ExpiringRevision{record, *expires}) : redo_of(record)});
     };
     backup.read_pages(copy, make_revision, progress);
     end_state();

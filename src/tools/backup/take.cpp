@@ -130,7 +130,8 @@ class Copier {
   // Passes through each revision up to `state` that it has yet to. It leaves out those that are
   // damaged, or dropped before it has them.
   void copy_revisions(client::Client& client, CommitNumber state) {
-    const std::vector<RevisionInfo> all = client.revisions();
+    auto [all, expiries] = client.revisions();
+    expiries_ = std::move(expiries);
     forget_all_but(all);
     for (const RevisionInfo& info : all) {
       if (info.commit <= revised_through_ || info.commit > state) continue;
@@ -147,6 +148,7 @@ class Copier {
   }
   [[nodiscard]] const std::vector<UnsavedRevision>& left_out() const { return left_out_; }
   [[nodiscard]] const std::vector<SavedRevision>& revisions() const { return revisions_; }
+  [[nodiscard]] const std::vector<RevisionExpiry>& expiries() const { return expiries_; }
 
   // After a view was lost. Says whether another is worth trying.
   [[nodiscard]] bool try_again() {
@@ -217,6 +219,7 @@ class Copier {
   std::deque<Stretch> stretches_{{0, all_pages}};  // They cover every page, the stalest first.
   std::optional<std::uint64_t> history_;
   std::vector<SavedRevision> revisions_;
+  std::vector<RevisionExpiry> expiries_;
   std::vector<UnsavedRevision> left_out_;
   CommitNumber revised_through_ = 0;        // The last of those.
   bool copied_ = false;                     // Into the present file.
@@ -247,6 +250,7 @@ Taken take_in(client::Client& primary, client::Client& client, Copier& copier, N
   file.add(date.epoch);
   file.add(copier.revisions());
   file.add(copier.left_out());
+  file.add(copier.expiries());
   for (const ExtentOwners& of_extent : owners) file.add(of_extent);
   file.seal();
   // The name marks a whole backup, which no later one clears away.

@@ -10,40 +10,14 @@
 #include "api/index_ids.hpp"
 #include "api/rerun.hpp"
 #include "cli/owner_survey.hpp"
+#include "cli/present_names.hpp"
 #include "cli/streams.hpp"
-#include "tree/cursor.hpp"
 
 namespace strake::cli {
 namespace {
 
 using ClientPointer = std::shared_ptr<client::Client>;
 using Json = nlohmann::ordered_json;
-
-const char* noun_for(Resource::Kind kind) {
-  return kind == Resource::Kind::file ? "file" : "index";
-}
-
-// Of every file and index. A grant on an index goes by its root, which a drawn id is not.
-std::map<Resource, std::string> present_names(const ClientPointer& client) {
-  std::map<Resource, std::string> names;
-  api::run_view(client, [&](const auto& attempt) {
-    client::Work& view = attempt->open().work;
-    const auto each_item = [&](PageId root, auto take) {
-      tree::Cursor cursor({view, root}, {}, std::nullopt);
-      while (const tree::Item* item = cursor.next()) take(item->key, item->value);
-    };
-    names.clear();
-    HashMap<std::uint64_t, std::uint64_t> roots;
-    each_item(api::roots::index_ids,
-              [&](tree::Key id, tree::Value root) { roots[api::number_in(id)] = root; });
-    each_item(api::roots::files,
-              [&](tree::Key name, tree::Value id) { names[{Resource::Kind::file, id}] = name; });
-    each_item(api::roots::indexes, [&](tree::Key name, tree::Value id) {
-      names[{Resource::Kind::tree, roots.contains(id) ? roots.at(id) : id}] = name;
-    });
-  });
-  return names;
-}
 
 // How `strake grants` shows a file or index that has been dropped, and `ungrant` takes it.
 std::string stand_in_for(Resource dropped) { return fmt::format("#{}", dropped.id); }

@@ -15,6 +15,7 @@
 #include "cli/invitations.hpp"
 #include "cli/literal_arguments.hpp"
 #include "cli/local_cluster.hpp"
+#include "cli/ls_command.hpp"
 #include "cli/member_commands.hpp"
 #include "cli/revision_commands.hpp"
 #include "cli/streams.hpp"
@@ -58,6 +59,7 @@ struct Arguments {
   bool erase = false;
   bool put_back = false;
   bool json = false;
+  bool survey = false;
   double interval_seconds = 1;
   std::optional<unsigned> count;
   std::uint64_t session = 0;
@@ -67,6 +69,7 @@ struct Arguments {
   std::optional<std::string> revision;
   ChangesWanted changes;
   bool in_parts = false;
+  std::optional<std::uint64_t> expires_after_seconds;
 
   NamedGrant grant;
   std::optional<std::string> grantee;
@@ -400,6 +403,12 @@ void add_client_commands(CLI::App& app, Arguments& args) {
   getting.add_option("NAME", args.name, "The name")->required();
   getting.callback([&] { get(args.target, args.name); });
 
+  auto& listing = client_command(app, "ls", "List the files and indexes, with their sizes", args);
+  listing.add_flag("--json", args.json, "Print it as JSON");
+  listing.add_flag("--survey", args.survey,
+                   "First read what an earlier release wrote, to find whose it is");
+  listing.callback([&] { list_sizes(args.target, args.json, args.survey); });
+
   auto& asking = client_command(app, "outcome", "Say whether a transaction committed", args);
   asking.add_option("ID", args.id, "The transaction; asking aborts an undecided one")->required();
   asking.callback([&] { outcome(args.target, args.id); });
@@ -453,7 +462,14 @@ void add_revision_commands(CLI::App& app, Arguments& args) {
   parent.require_subcommand(1);
   auto& creating = client_command(parent, "create", "Name the present state, and keep it", args);
   creating.add_option("NAME", args.name, "The revision")->required();
-  creating.callback([&] { create_revision(args.target, args.name); });
+  const std::map<std::string, std::uint64_t> units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
+  creating
+      .add_option("--expires-after", args.expires_after_seconds,
+                  "Have the server drop it after this long, such as 90m, 12h or 7d")
+      ->option_text("TIME")
+      ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED))
+      ->check(CLI::Range(std::uint64_t{1}, std::uint64_t{UINT32_MAX}));
+  creating.callback([&] { create_revision(args.target, args.name, args.expires_after_seconds); });
 
   auto& listing = client_command(parent, "list", "Show each, with what it keeps", args);
   listing.add_flag("--json", args.json, "Print it as JSON");

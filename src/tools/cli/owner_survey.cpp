@@ -134,7 +134,7 @@ void name_unknown_owners(const std::shared_ptr<client::Client>& client,
   // is.
   client::Work present(*client);
   const CommitNumber now = present.inventory(/*credentials=*/true).commit;
-  for (const RevisionInfo& info : client->revisions()) {
+  for (const RevisionInfo& info : client->revisions().all) {
     if (info.commit <= now) look_at_revision(*client, info.revision, survey);
   }
   survey.look_at(present);

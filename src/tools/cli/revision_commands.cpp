@@ -9,6 +9,7 @@
 #include "backup/restore.hpp"
 #include "cli/exit_codes.hpp"
 #include "cli/streams.hpp"
+#include "engine/client.hpp"
 
 namespace strake::cli {
 namespace {
@@ -17,13 +18,20 @@ Database connect_for_revisions(const Target& target) {
   return Database(open_client(target, "strake revision"));
 }
 
-std::string revisions_json(const std::vector<RevisionInfo>& revisions) {
+std::optional<std::string> expiry_text(const RevisionInfo& info, const protocol::Revisions& list) {
+  const auto time = expiry_of(info.revision.id, list.expiries);
+  return time ? std::optional(backup::to_string(*time)) : std::nullopt;
+}
+
+std::string revisions_json(const protocol::Revisions& revisions) {
   using Json = nlohmann::ordered_json;
   Json list = Json::array();
-  for (const RevisionInfo& info : revisions) {
+  for (const RevisionInfo& info : revisions.all) {
+    const auto expires = expiry_text(info, revisions);
     list.push_back({{"name", info.revision.name},
                     {"commit", info.commit},
                     {"created", backup::to_string(info.created)},
+                    {"expires", expires ? Json(*expires) : Json()},
                     {"account", info.account},
                     {"bytes", info.bytes},
                     {"own_bytes", info.own_bytes}});
@@ -32,15 +40,16 @@ std::string revisions_json(const std::vector<RevisionInfo>& revisions) {
 }
 
 // The name comes last, since it may be of any width.
-std::string revisions_table(const std::vector<RevisionInfo>& revisions) {
-  if (revisions.empty()) return "There are no revisions\n";
+std::string revisions_table(const protocol::Revisions& revisions) {
+  if (revisions.all.empty()) return "There are no revisions\n";
   const auto row = [](const auto&... cells) {
-    return fmt::format("{:24}  {:>10}  {:>10}  {:>10}  {:12}  {}\n", cells...);
+    return fmt::format("{:24}  {:24}  {:>10}  {:>10}  {:>10}  {:12}  {}\n", cells...);
   };
-  std::string text = row("CREATED", "COMMIT", "SIZE", "OWN SIZE", "ACCOUNT", "NAME");
-  for (const RevisionInfo& info : revisions) {
-    text += row(backup::to_string(info.created), info.commit, size_text(info.bytes),
-                size_text(info.own_bytes), printable(info.account), printable(info.revision.name));
+  std::string text = row("CREATED", "EXPIRES", "COMMIT", "SIZE", "OWN SIZE", "ACCOUNT", "NAME");
+  for (const RevisionInfo& info : revisions.all) {
+    text += row(backup::to_string(info.created), expiry_text(info, revisions).value_or("never"),
+                info.commit, size_text(info.bytes), size_text(info.own_bytes),
+                printable(info.account), printable(info.revision.name));
   }
   return text;
 }
@@ -91,12 +100,18 @@ Revision fixed(Database& database, const std::string& name) {
 }  // namespace
 
 void list_revisions(const Target& target, bool json) {
-  const std::vector<RevisionInfo> revisions = connect_for_revisions(target).revisions();
+  const protocol::Revisions revisions = open_client(target, "strake revision")->revisions();
   write_output(json ? revisions_json(revisions) : revisions_table(revisions));
 }
 
-void create_revision(const Target& target, const std::string& name) {
-  connect_for_revisions(target).create_revision(name);
+void create_revision(const Target& target, const std::string& name,
+                     std::optional<std::uint64_t> expires_after_seconds) {
+  Database database = connect_for_revisions(target);
+  if (expires_after_seconds) {
+    database.create_revision(name, std::chrono::seconds(*expires_after_seconds));
+  } else {
+    database.create_revision(name);
+  }
   write_output(fmt::format("Created revision {}\n", printable(name)));
 }
 

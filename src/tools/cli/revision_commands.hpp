@@ -15,7 +15,8 @@ struct ChangesWanted {
 };
 
 void list_revisions(const Target& target, bool json);
-void create_revision(const Target& target, const std::string& name);
+void create_revision(const Target& target, const std::string& name,
+                     std::optional<std::uint64_t> expires_after_seconds);
 void drop_revision(const Target& target, const std::string& name);
 void list_changes(const Target& target, const ChangesWanted& wanted);
 void revert(const Target& target, const std::string& file, const std::string& revision,

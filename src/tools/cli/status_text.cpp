@@ -82,8 +82,10 @@ class Summary {
         {"work",
          fmt::format("{} commits, {} messages in, {} pages out, {} locks", count("commits"),
                      count("messages_received"), count("pages_sent"), count("locks_granted"))},
-        {"contention", fmt::format("{} callbacks, {} overrulings, {} deadlocks", count("callbacks"),
-                                   count("overrulings"), count("deadlocks"))},
+        {"contention",
+         fmt::format("{} callbacks, {} overrulings, {} deadlocks, {} reruns", count("callbacks"),
+                     count("overrulings"), count("deadlocks"), count("reruns"))},
+        {"failures", failures()},
         {"admission", admission()},
         {"threads", threads()},
         {"wait for a worker", waits("worker_wait")},
@@ -91,6 +93,7 @@ class Summary {
         {"fetch: locks", waits("fetch_locks")},
         {"fetch: memory", waits("fetch_memory")},
         {"fetch: disk", waits("fetch_disk")},
+        {"commit", waits("commit")},
         {"commit: locks", waits("commit_locks")},
         {"commit: callbacks", waits("commit_callbacks")},
         {"commit: room", waits("commit_room")},
@@ -102,7 +105,9 @@ class Summary {
         {"cleaner lag", fmt::format("{}; commits wait at {}", size("cleaner_lag_bytes"),
                                     size("cleaner_lag_limit_bytes"))},
         {"pages", fmt::format("{} live in {} of disk, {} of old versions", size("live_bytes"),
-                              size("disk_bytes"), size("old_version_bytes"))}};
+                              size("disk_bytes"), size("old_version_bytes"))},
+        {"room", room()},
+        {"last backup", last_backup()}};
     if (now("/store/revisions") > 0) {
       rows.push_back(
           {"revisions", fmt::format("{}, keeping {} of {}", now("/store/revisions"),
@@ -133,6 +138,29 @@ class Summary {
                             cell(line.at("waiting")));
     }
     return text;
+  }
+
+  [[nodiscard]] std::string failures() const {
+    std::string text;
+    for (const auto& [cause, total] : status_.at("failures").items()) {
+      const std::uint64_t more = gained("/failures/" + cause);
+      if (more > 0) text += fmt::format("{}{} {}", text.empty() ? "" : ", ", more, heading(cause));
+    }
+    return text.empty() ? "none" : text;
+  }
+
+  [[nodiscard]] std::string room() const {
+    std::string text = size_text(now("/resident_bytes")) + " of memory in use";
+    for (const auto& [folder, bytes] : status_.at("disk_free_bytes").items()) {
+      text += fmt::format(", {} free for {}/", size_text(bytes), printable(folder));
+    }
+    return text;
+  }
+
+  [[nodiscard]] std::string last_backup() const {
+    const Json& age = status_.at("backup_age_seconds");
+    return age.is_null() ? "none from this server"
+                         : fmt::format("{:.1f} hours ago", age.get<double>() / 3600);
   }
 
   [[nodiscard]] std::string size(const std::string& name) const {

@@ -84,8 +84,8 @@ class Dumper {
     add(file);
     for (client::PageScan scan(view_, file.file); const auto step = scan.next();) {
       if (const auto left = Remnant::of(step->page)) {
-        add_loss(fmt::format("objects of file {} with ids from {} to {}",
-                             fmt::underlying(file.file), fmt::underlying(object_id(step->id, 0)),
+        add_loss(fmt::format("objects of the file {} with ids from {} to {}",
+                             api::quoted(file.name), fmt::underlying(object_id(step->id, 0)),
                              fmt::underlying(object_id(step->id + 1, 0)) - 1),
                  left->loss.cause);
       }

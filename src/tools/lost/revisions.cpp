@@ -15,7 +15,7 @@ constexpr unsigned most_passes = 5;
 // It goes back from the present. A revision shares the next one's pages, and so their damage,
 // except for those that changed between the two.
 std::vector<DamagedRevision> read_revisions(client::Client& client, const Progress& progress) {
-  const std::vector<RevisionInfo> all = client.revisions();
+  const std::vector<RevisionInfo> all = client.revisions().all;
   std::vector<DamagedRevision> found;
   std::set<PageId> damaged;
   auto later = std::make_unique<client::Work>(client);

@@ -20,6 +20,13 @@ strake_code strake_create_revision(strake_db* db, strake_bytes name, uint32_t* i
       id, [&](Call& call) { return call.use(db).value.create_revision(to_key(name)).id; });
 }
 
+strake_code strake_create_expiring_revision(strake_db* db, strake_bytes name,
+                                            uint64_t expires_after_ms, uint32_t* id) {
+  return give_if_wanted(id, [&](Call& call) {
+    return call.use(db).value.create_revision(to_key(name), to_milliseconds(expires_after_ms)).id;
+  });
+}
+
 strake_code strake_drop_revision(strake_db* db, const strake_revision* revision) {
   return guarded([&](Call& call) { call.use(db).value.drop_revision(to_revision(revision)); });
 }

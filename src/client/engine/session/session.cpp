@@ -45,6 +45,7 @@ struct ExpectedReply {
   Reply operator()(const AskInventory& /*request*/) const { return Inventory{}; }
   Reply operator()(const NoteBackup& /*request*/) const { return BackupDate{}; }
   Reply operator()(const AskAside& /*request*/) const { return AsidePages{}; }
+  Reply operator()(const AskSizes& /*request*/) const { return Sizes{}; }
   Reply operator()(const ListCheckOuts& /*request*/) const { return CheckOuts{}; }
   Reply operator()(const RevisionRequest& request) const { return std::visit(*this, request); }
   Reply operator()(const ListRevisions& /*request*/) const { return Revisions{}; }

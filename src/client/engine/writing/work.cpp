@@ -27,7 +27,8 @@ protocol::Begin introduce(const Inheritance& inherited, Time now) {
           .yields = inherited.yields,
           .label = inherited.label,
           .last_loss = inherited.last_loss,
-          .queues = inherited.queues};
+          .queues = inherited.queues,
+          .lost_over = inherited.lost_over};
 }
 
 }  // namespace

@@ -18,8 +18,9 @@ struct Inheritance {
   ObjectId last_loss{};  // The write over which the last attempt lost.
   bool queues = false;   // Behind others that have lost twice near that.
   Reservation reservation;
-  std::vector<ObjectId> lost_writes;  // An add to one of these reads it first.
-  bool yields = false;                // Housekeeping: it never makes another transaction lose.
+  std::vector<ObjectId> lost_writes;    // An add to one of these reads it first.
+  bool yields = false;                  // Housekeeping: it never makes another transaction lose.
+  std::optional<ObjectId> lost_over{};  // If the last attempt lost a conflict.
 };
 
 // One attempt at a transaction, on objects as pages store them. Used by one thread at a time.

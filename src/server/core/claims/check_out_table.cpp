@@ -28,8 +28,7 @@ class CheckOutTable::Finding {
     if ((check_out.account == account_) != broken || (found_ != nullptr && !broken)) return;
     found_ = &check_out;
     object_ = object;
-    subject_ = file ? fmt::format("file {}", fmt::underlying(*file))
-                    : fmt::format("object {}", fmt::underlying(object));
+    file_ = file;
   }
 
   [[nodiscard]] std::optional<Failure> failure() const {
@@ -40,7 +39,7 @@ class CheckOutTable::Finding {
           {Cause::claim_lost,
            fmt::format("{} broke this account's check-out {}, so others may have changed {}; check "
                        "it in, check it out again and read it again",
-                       *found_->broken_by, found_->number, subject_),
+                       *found_->broken_by, found_->number, subject()),
            object_});
     }
     const std::string holder = found_->label.empty()
@@ -49,16 +48,21 @@ class CheckOutTable::Finding {
     return Failure{Cause::claimed,
                    fmt::format("{} is checked out by {}; ask them to check it in, or an "
                                "administrator to break check-out {}",
-                               subject_, holder, found_->number),
+                               subject(), holder, found_->number),
                    object_, holder};
   }
 
  private:
+  [[nodiscard]] std::string subject() const {
+    if (!file_) return fmt::format("object {}", fmt::underlying(object_));
+    return table_.names_.describe({Resource::Kind::file, fmt::underlying(*file_)});
+  }
+
   const CheckOutTable& table_;
   const std::string& account_;
   const CheckedOut* found_ = nullptr;
   ObjectId object_{};
-  std::string subject_;
+  std::optional<FileId> file_;
 };
 
 const CheckedOut* CheckOutTable::find(CheckOutNumber number) const {

@@ -4,6 +4,7 @@
 
 #include "core/allocation/space_map.hpp"
 #include "core/claims/check_out_page.hpp"
+#include "core/rights/catalogue_names.hpp"
 #include "core/sessions/sessions.hpp"
 
 namespace strake::core {
@@ -23,8 +24,8 @@ class CheckOutTable {
   using Entry = std::shared_ptr<const CheckedOut>;
 
   CheckOutTable(const SpaceMap& space, const Sessions& sessions,
-                const coherence::VisibleState& visible)
-      : space_(space), sessions_(sessions), visible_(visible) {}
+                const coherence::VisibleState& visible, CatalogueNames& names)
+      : space_(space), sessions_(sessions), visible_(visible), names_(names) {}
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }  // As stored.
@@ -62,6 +63,7 @@ class CheckOutTable {
   const SpaceMap& space_;
   const Sessions& sessions_;
   const coherence::VisibleState& visible_;
+  CatalogueNames& names_;
   std::map<CheckOutSlot, Entry> entries_;
   HashMap<CheckOutNumber, CheckOutSlot> slots_;
   ObjectSet free_slots_ = ObjectSet::all();

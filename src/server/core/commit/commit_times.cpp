@@ -30,6 +30,7 @@ protocol::CommitWaits CommitTimes::record(Transaction& transaction, CommitNumber
   histograms_.log.add(waits.log);
 
   const Duration total = waits.locks + waits.callbacks + waits.room + waits.log;
+  histograms_.whole.add(total);
   if (total < slow) return waits;
   ++slow_commits_;
   if (now < next_line_) {

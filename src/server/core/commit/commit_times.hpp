@@ -20,6 +20,7 @@ class CommitTimes {
     Latencies callbacks;
     Latencies room;
     Latencies log;
+    Latencies whole;
   };
 
   explicit CommitTimes(const Sessions& sessions) : sessions_(sessions) {}

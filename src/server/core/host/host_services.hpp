@@ -1,5 +1,6 @@
 #pragma once
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,6 +44,9 @@ struct HostReport {
   std::function<Links()> measure_links;
   std::optional<Archive> archive;
   std::string metrics_address;
+  std::uint64_t resident_bytes = 0;
+  std::map<std::string, std::uint64_t> free_bytes;  // On the disks of the store's folders.
+  std::optional<Duration> backup_age;
 };
 
 // What the core needs from the process around it: health figures, credentials, the time of day, and

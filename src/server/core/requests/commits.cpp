@@ -35,7 +35,9 @@ void answer(const Exchange& exchange, protocol::Commit& commit,
     require_sound(*commit.check_outs, transaction->redo_bytes + commit.last_part.size() > 0);
   }
   if (commit.revision) {
-    const auto& [revision, drops] = *commit.revision;
+    const auto& [revision, drops, expires_after] = *commit.revision;
+    require(!expires_after || (*expires_after > 0s && *expires_after <= protocol::longest_expiry),
+            "a revision's expiry is out of range");
     require(!commit.check_outs && transaction->redo_bytes + commit.last_part.size() == 0,
             "it changes both a revision and something else");
     require(!revision.name.empty() && revision.name.size() <= limits::revision_name &&

@@ -52,10 +52,16 @@ void answer(const Exchange& exchange, protocol::AskAside ask);
 // rights.cpp
 void answer(const Exchange& exchange, const protocol::RightsRequest& request);
 
+// sizes.cpp
+void answer(const Exchange& exchange, protocol::AskSizes ask);
+
 // unknown.cpp
 void answer(const Exchange& exchange, const protocol::UnknownRequest& unknown);
 
 // revisions.cpp
 void answer(const Exchange& exchange, const protocol::RevisionRequest& request);
+// Tries to commit the drop of a revision that has expired, if any has. Gives the session that it
+// opened for that, which the caller must end.
+[[nodiscard]] Session* drop_expired_revision(Parts& core, Time now);
 
 }  // namespace strake::core

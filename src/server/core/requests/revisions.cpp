@@ -16,7 +16,8 @@ class RevisionRequests : private Exchange {
   void operator()(protocol::ListRevisions /*list*/) {
     core.sessions.reply_to_inquiry(
         requester, [visible = visible()](Store& store, HostServices* /*unused*/) {
-          protocol::Revisions list{store.revisions().all};
+          RevisionList known = store.revisions();
+          protocol::Revisions list{std::move(known.all), std::move(known.expiries)};
           std::erase_if(list.all, [&](const RevisionInfo& info) { return info.commit > visible; });
           return list;
         });
@@ -79,6 +80,23 @@ class RevisionRequests : private Exchange {
 
 void answer(const Exchange& exchange, const protocol::RevisionRequest& request) {
   std::visit(RevisionRequests(exchange), request);
+}
+
+// Every commit is some session's. One that cannot enter the log at once ends with this session, and
+// is tried again.
+Session* drop_expired_revision(Parts& core, Time now) {
+  const std::optional<Revision> expired = core.committer.take_expired_revision(now);
+  if (!expired) return nullptr;
+  Session& session = core.sessions.open({"(server)", Role::administrator}, {}, {}, now);
+  constexpr Key key = 1;
+  protocol::ClientMessage message{
+      .disclosure = {.begun = {{.key = key, .label = "dropping a revision that has expired"}}},
+      .request =
+          protocol::Commit{.key = key,
+                           .sequence = sequences::Issuer(core.store.id_key(session.id)).next(),
+                           .revision = protocol::RevisionChange{*expired, /*drops=*/true}}};
+  dispatch(core, session, 1, message, now, [](Session& /*unweighed*/, Time /*now*/) {});
+  return &session;
 }
 
 }  // namespace strake::core

@@ -60,8 +60,10 @@ void CatalogueNames::learn(bool from_disk) {
   }
 }
 
-void CatalogueNames::read_ahead() {
-  if (lacking_.exchange(false)) learn(/*from_disk=*/true);
+void CatalogueNames::read_ahead(bool eager) {
+  if (!lacking_.exchange(false) && (has_read_ || !eager)) return;
+  has_read_ = true;
+  learn(/*from_disk=*/true);
 }
 
 std::optional<std::string> CatalogueNames::find(Resource resource) const {

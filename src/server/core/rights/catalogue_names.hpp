@@ -19,8 +19,8 @@ class CatalogueNames {
   // Such as `the file "hull"`. It never waits for the disk, and gives the number instead of a name
   // that is not in memory.
   [[nodiscard]] std::string describe(Resource resource);
-  // Reads from the disk, unless it has already and describe() has lacked nothing since.
-  void read_ahead();
+  // Reads from the disk, if describe() has lacked a page or, when `eager`, if it never has.
+  void read_ahead(bool eager);
 
  private:
   struct Walk;
@@ -34,7 +34,8 @@ class CatalogueNames {
       STRAKE_GUARDED_BY(mutex_);  // An index's is by its IndexId.
   HashMap<PageId, std::uint64_t> drawn_ids_ STRAKE_GUARDED_BY(mutex_);   // Of indexes, by root.
   HashMap<PageId, CommitNumber> leaves_seen_ STRAKE_GUARDED_BY(mutex_);  // With their versions.
-  std::atomic<bool> lacking_ = true;
+  std::atomic<bool> lacking_ = false;
+  std::atomic<bool> has_read_ = false;
 };
 
 }  // namespace strake::core

@@ -129,11 +129,10 @@ protocol::Reply AccountService::carry_out(const GrantChange& change) {
                                  archive_.await_archive(active_accounts_.accounts().revision)};
 }
 
-// So that a denial, which cannot wait for the disk, has the name of its file.
+// So that an error, which cannot wait for the disk, has the name of its file.
 void AccountService::tend_names() {
   const auto is_limited = [](const auto& entry) { return entry.second.role == Role::limited; };
-  if (std::ranges::any_of(active_accounts_.accounts().by_name, is_limited))
-    host_.names().read_ahead();
+  host_.names().read_ahead(std::ranges::any_of(active_accounts_.accounts().by_name, is_limited));
 }
 
 bool AccountService::import_accounts() {

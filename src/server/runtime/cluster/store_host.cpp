@@ -288,7 +288,7 @@ void StoreHost::note_backup(CommitNumber commit) {
   MutexLock lock(mutex_);
   const auto server_health = open_ ? open_->server_health() : nullptr;
   lock.unlock();
-  if (server_health) server_health->on_backup(commit);
+  if (server_health) server_health->archive().on_backup(commit);
 }
 
 std::optional<std::string> StoreHost::status_json() {

@@ -1,5 +1,9 @@
 #include "runtime/health/server_health.hpp"
 
+#include <unistd.h>
+
+#include <fstream>
+
 #include <spdlog/spdlog.h>
 
 #include "folder/generation.hpp"
@@ -10,6 +14,13 @@ namespace {
 constexpr std::chrono::seconds stalled{10};
 // A read that succeeds may be of another disk, or of none.
 constexpr std::chrono::seconds failed_read_counts{10};
+
+std::uint64_t resident_bytes() {
+  std::uint64_t mapped_pages = 0;
+  std::uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * static_cast<std::uint64_t>(sysconf(_SC_PAGESIZE));
+}
 
 }  // namespace
 
@@ -34,6 +45,11 @@ void ServerHealth::set_problem(Topic topic, const std::optional<std::string>& pr
   } else {
     problems_.erase(topic);
   }
+}
+
+void ServerHealth::on_backup(CommitNumber commit) {
+  archive_.on_backup(commit);
+  last_backup_.note(time_of_day());
 }
 
 void ServerHealth::on_damage(const std::string& message) {
@@ -89,6 +105,9 @@ protocol::Reply ServerHealth::change_grants(const GrantChange& change, Duration 
 core::HostReport ServerHealth::report() {
   core::HostReport report = what_was_told();
   if (addition_) addition_(report);
+  report.resident_bytes = resident_bytes();
+  report.free_bytes = disk_.last_free_bytes();
+  if (const auto taken = last_backup_.time()) report.backup_age = time_of_day() - *taken;
   const MutexLock lock(measuring_);
   report.threads = thread_times_.measure();
   if (client_reporter_) client_reporter_(report);

@@ -7,6 +7,7 @@
 #include "core/host/host_services.hpp"
 #include "folder/folder.hpp"
 #include "runtime/archive/archive_gate.hpp"
+#include "runtime/health/last_backup.hpp"
 #include "runtime/health/thread_times.hpp"
 #include "runtime/health/watched_disk.hpp"
 
@@ -42,7 +43,7 @@ class ServerHealth final : public core::HostServices {
     set_problem(Topic::archive_choice, fault);
   }
   void before_backup() override { archive_.before_backup(); }
-  void on_backup(CommitNumber commit) override { archive_.on_backup(commit); }
+  void on_backup(CommitNumber commit) override;
   void on_damage(const std::string& message) override;
   void on_read(const std::optional<std::string>& failure) override;
   void on_slow_commit(const std::string& line) override;
@@ -67,6 +68,7 @@ class ServerHealth final : public core::HostServices {
   WatchedDisk& disk_;
   const Addition addition_;
   ArchiveGate archive_;
+  LastBackup last_backup_{folder_.directory()};
 
   Mutex measuring_;  // Guards these two, which are too slow for the log's thread to wait for.
   ThreadTimes thread_times_ STRAKE_GUARDED_BY(measuring_);

@@ -118,7 +118,14 @@ void WatchedDisk::force_folder(const std::string& folder) {
 
 std::uint64_t WatchedDisk::free_bytes(const std::string& folder) {
   const Call call(*this, folder);
-  return disk_.free_bytes(folder);
+  const std::uint64_t bytes = disk_.free_bytes(folder);
+  const MutexLock lock(mutex_);
+  return free_bytes_[folder] = bytes;
+}
+
+std::map<std::string, std::uint64_t> WatchedDisk::last_free_bytes() {
+  const MutexLock lock(mutex_);
+  return free_bytes_;
 }
 
 std::uint64_t WatchedDisk::fingerprint(const std::string& name) { return disk_.fingerprint(name); }

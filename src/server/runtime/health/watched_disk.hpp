@@ -1,5 +1,6 @@
 #pragma once
 #include <list>
+#include <map>
 #include <set>
 
 #include "base/mutex.hpp"
@@ -14,6 +15,8 @@ class WatchedDisk final : public Disk {
 
   // The folders with a call under way that began before `time`.
   [[nodiscard]] std::set<std::string> busy_since(Time time);
+  // What free_bytes() last gave for each folder. It never waits for the disk.
+  [[nodiscard]] std::map<std::string, std::uint64_t> last_free_bytes();
 
   void make_folder(const std::string& folder) override;
   std::vector<std::string> list(const std::string& folder) override;
@@ -47,6 +50,7 @@ class WatchedDisk final : public Disk {
   Disk& disk_;
   Mutex mutex_;
   std::list<Begun> calls_ STRAKE_GUARDED_BY(mutex_);
+  std::map<std::string, std::uint64_t> free_bytes_ STRAKE_GUARDED_BY(mutex_);
 };
 
 }  // namespace strake::server

@@ -35,6 +35,8 @@ constexpr auto metrics = std::to_array<Metric>({
     {"oldest_snapshot_seconds", "/totals/oldest_snapshot_seconds",
      "The age of the oldest snapshot."},
     {"cpu_seconds_total", "/cpu_seconds", "Processor time used."},
+    {"resident_bytes", "/resident_bytes", "The server's resident memory."},
+    {"reruns_total", "/counters/reruns", "Updates that were run again after a conflict."},
     {"commits_total", "/counters/commits", "Commits acknowledged."},
     {"slow_commits_total", "/counters/slow_commits", "Commits that waited 100 ms or more."},
     {"messages_received_total", "/counters/messages_received", "Messages from clients."},
@@ -59,6 +61,8 @@ constexpr auto metrics = std::to_array<Metric>({
     {"cleaner_lag_limit_bytes", "/store/cleaner_lag_limit_bytes", "The lag at which commits wait."},
     {"archive_commit", "/archive/commit", "The newest commit in the archive."},
     {"archive_lag_bytes", "/archive/lag_bytes", "The log that is kept for the archive."},
+    {"archive_lag_limit_bytes", "/archive/lag_limit_bytes",
+     "The lag at which the archive gets a gap."},
     {"archive_gaps_total", "/archive/gaps", "Times that the archive has missed commits."},
 });
 
@@ -71,11 +75,21 @@ constexpr auto histograms = std::to_array<Metric>({
     {"fetch_memory_seconds", "/latencies/fetch_memory", "A fetch: gathering from memory."},
     {"fetch_disk_seconds", "/latencies/fetch_disk", "A fetch that needs the disk: reading."},
     {"fetch_scan_seconds", "/latencies/fetch_scan", "A scan's fetch: giving way, and reading."},
+    {"commit_seconds", "/latencies/commit", "A commit: all its stages at the server."},
     {"commit_locks_seconds", "/latencies/commit_locks", "A commit: all its waits for locks."},
     {"commit_callbacks_seconds", "/latencies/commit_callbacks", "A commit: waiting for caches."},
     {"commit_room_seconds", "/latencies/commit_room", "A commit: waiting for room in the store."},
     {"commit_log_seconds", "/latencies/commit_log", "A commit: becoming durable and visible."},
 });
+
+constexpr Metric build_info{"build_info", "/release",
+                            "Always 1. Its label is the server's release."};
+constexpr Metric backup_age{"backup_age_seconds", "/backup_age_seconds",
+                            "Since a whole backup was last taken from this server, or +Inf."};
+constexpr Metric disk_free{"disk_free_bytes", "/disk_free_bytes",
+                           "Free room on the disk of each of the store's folders."};
+constexpr Metric failures{"failures_total", "/failures",
+                          "Transactions and requests that the server has failed, by cause."};
 
 constexpr auto thread_metrics = std::to_array<Metric>({
     {"threads", "count", "Threads of each kind."},
@@ -102,6 +116,7 @@ constexpr auto member_metrics = std::to_array<Metric>({
 });
 
 std::string number(const Json& value) {
+  if (value.is_null()) return "+Inf";
   if (value.is_boolean()) return value ? "1" : "0";
   return value.is_array() ? std::to_string(value.size()) : value.dump();
 }
@@ -149,6 +164,16 @@ std::string labelled_samples(std::span<const Metric> some, const char* label, co
   return text;
 }
 
+// One sample for each key of the metric's source, which is the value of `label`.
+std::string keyed_samples(const Metric& metric, const char* label, const Json& status) {
+  std::string text = heading(metric);
+  for (const auto& [key, value] : status.at(Json::json_pointer(metric.source)).items()) {
+    text +=
+        fmt::format("strake_{}{{{}={}}} {}\n", metric.name, label, Json(key).dump(), number(value));
+  }
+  return text;
+}
+
 std::string cluster_samples(const Json& status) {
   std::string text;
   for (const Metric& metric : cluster_metrics) text += sample(metric, status);
@@ -165,8 +190,11 @@ std::string cluster_samples(const Json& status) {
 }  // namespace
 
 std::string prometheus_text(const Json& status) {
-  std::string text;
+  std::string text = heading(build_info) + fmt::format("strake_build_info{{release={}}} 1\n",
+                                                       status.at("release").dump());
   for (const Metric& metric : metrics) text += sample(metric, status);
+  text += sample(backup_age, status);
+  text += keyed_samples(disk_free, "folder", status) + keyed_samples(failures, "cause", status);
   for (const Metric& metric : histograms) text += histogram(metric, status);
   text += labelled_samples(thread_metrics, "kind", status.at("threads"));
   text += labelled_samples(admission_metrics, "reason", status.at("admission").at("reasons"));

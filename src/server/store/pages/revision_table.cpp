@@ -15,12 +15,11 @@ void RevisionTable::obey(const RevisionOrder& order, CommitNumber commit) {
   const MutexLock lock(mutex_);
   if (commit <= through_) return;
   through_ = commit;
-  if (const auto* record = std::get_if<RevisionRecord>(&order)) {
-    add(commit, *record);
-    if (expected_ > 0) --expected_;  // Recovery expects none.
-  } else {
-    drop(std::get<RevisionDrop>(order).id);
-  }
+  if (const auto* dropped = std::get_if<RevisionDrop>(&order)) return drop(dropped->id);
+  const auto* expiring = std::get_if<ExpiringRevision>(&order);
+  add(commit, expiring != nullptr ? expiring->record : std::get<RevisionRecord>(order));
+  if (expiring != nullptr) expiries_.push_back({expiring->record.revision.id, expiring->expires});
+  if (expected_ > 0) --expected_;  // Recovery expects none.
 }
 
 void RevisionTable::add(CommitNumber commit, RevisionRecord record) {
@@ -37,6 +36,7 @@ void RevisionTable::drop(std::uint32_t id) {
   Snapshots::end_revision(found->second.state);
   encoded_bytes_ -= sizeof commit + encoded_size(found->second.record);
   entries_.erase(found);
+  std::erase_if(expiries_, [&](const RevisionExpiry& expiry) { return expiry.id == id; });
   newest_ = entries_.empty() ? 0 : entries_.rbegin()->first;
   for (auto next = shares_.begin(); next != shares_.end();) {
     const auto [sharers, share] = *next;
@@ -97,6 +97,7 @@ RevisionList RevisionTable::list() const {
   for (const auto& [commit, entry] : entries_) {
     all.push_back({entry.record.revision, commit, entry.record.created, entry.record.account});
   }
+  list.expiries = expiries_;
   // At first each `bytes` is its difference from the one before, which may wrap.
   for (const auto& [sharers, share] : shares_) {
     const auto first = std::ranges::lower_bound(all, sharers.first, {}, &RevisionInfo::commit);
@@ -130,14 +131,25 @@ void RevisionTable::restore(SavedRevisions saved) {
   const MutexLock lock(mutex_);
   through_ = saved.through;
   entries_.clear();
+  expiries_.clear();
   newest_ = encoded_bytes_ = 0;
   for (auto& [commit, record] : saved.revisions) add(commit, std::move(record));
+}
+
+std::vector<RevisionExpiry> RevisionTable::expiries() const {
+  const MutexLock lock(mutex_);
+  return expiries_;
+}
+
+void RevisionTable::restore(std::vector<RevisionExpiry> expiries) {
+  const MutexLock lock(mutex_);
+  expiries_ = std::move(expiries);
 }
 
 std::uint64_t RevisionTable::encoded_bytes() const {
   if (empty()) return 0;
   const MutexLock lock(mutex_);
-  return encoded_bytes_;
+  return encoded_bytes_ + (expiries_.empty() ? 0 : encoded_size(expiries_));
 }
 
 }  // namespace strake::storage

@@ -55,6 +55,9 @@ class RevisionTable {
 
   [[nodiscard]] SavedRevisions save() const;
   void restore(SavedRevisions saved);  // During recovery, before any change is noted.
+  // A checkpoint has these after the revisions themselves.
+  [[nodiscard]] std::vector<RevisionExpiry> expiries() const;
+  void restore(std::vector<RevisionExpiry> expiries);
   // What it takes in a checkpoint, with a row for each version that is kept or is yet to be.
   [[nodiscard]] std::uint64_t encoded_bytes() const;
   static constexpr std::uint64_t row_bytes = 24;
@@ -78,6 +81,7 @@ class RevisionTable {
 
   mutable Mutex mutex_;
   std::map<CommitNumber, Entry> entries_ STRAKE_GUARDED_BY(mutex_);
+  std::vector<RevisionExpiry> expiries_ STRAKE_GUARDED_BY(mutex_);
   std::map<Sharers, Share> shares_ STRAKE_GUARDED_BY(mutex_);
   HashMap<PageId, std::uint64_t> promised_ STRAKE_GUARDED_BY(mutex_);
   std::uint64_t encoded_bytes_ STRAKE_GUARDED_BY(mutex_) = 0;

@@ -4,7 +4,7 @@ namespace strake::storage {
 
 void RevisionRoom::add(const Redo& part) {
   if (const auto order = revision_order_in(part)) {
-    new_revisions_ += std::holds_alternative<RevisionRecord>(*order) ? 1 : 0;
+    new_revisions_ += std::holds_alternative<RevisionDrop>(*order) ? 0 : 1;
     return;
   }
   // A revision that is in the log, but not yet in the table, will see every page that there is.

@@ -70,6 +70,7 @@ CommitNumber Checkpoints::load() {
         for (KeptImage& image : images) index_.restore(std::move(image));
       },
       [&](SavedRevisions saved) { index_.revisions().restore(std::move(saved)); },
+      [&](std::vector<RevisionExpiry> all) { index_.revisions().restore(std::move(all)); },
       [&]<class Record>(const std::vector<Record>& records) {
         for (const Record& record : records) ledger_.add(record);
       }};
@@ -411,8 +412,10 @@ bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receip
   if (AsideImages aside = index_.aside().list(); aside.through != 0) journal.add(std::move(aside));
   SavedRevisions revisions = index_.revisions().save();
   const CommitNumber revised = revisions.through;
-  if (revised != (root.journal_bytes == 0 ? 0 : revisions_through_))
+  if (revised != (root.journal_bytes == 0 ? 0 : revisions_through_)) {
     journal.add(std::move(revisions));
+    if (auto all = index_.revisions().expiries(); !all.empty()) journal.add(std::move(all));
+  }
 
   const auto owners = ledger_.owners().changes_after(root.journal_bytes == 0 ? 0 : owners_through_);
   for (std::span rest(owners.extents); !rest.empty();) {

@@ -25,7 +25,7 @@ using JournalEntry =
                  std::vector<SessionRecord>, std::vector<Receipt>, ReceiptFiles,
                  std::vector<DamagedImage>, ReservedType, std::vector<SharedAccountRecord>,
                  ReservedType, std::vector<KeptImage>, SavedRevisions, AsideImages,
-                 std::vector<ExtentOwners>>;
+                 std::vector<ExtentOwners>, std::vector<RevisionExpiry>>;
 
 [[nodiscard]] std::string journal_name(std::uint64_t number);
 // Keeps room for the next journal. What it holds is of no account.
