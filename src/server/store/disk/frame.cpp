@@ -9,6 +9,18 @@
 #endif
 
 namespace strake::storage {
+namespace {
+
+// xxHash 0.8.1 returns with the upper halves of the vector registers in use. Until they are
+// cleared, an Intel processor takes 240 ns over each short memcpy() of this thread (journal/181).
+std::uint64_t with_vectors_cleared(std::uint64_t hash) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx")) asm volatile("vzeroupper" : "+r"(hash));
+#endif
+  return hash;
+}
+
+}  // namespace
 
 std::span<std::byte> Blocks::get(std::size_t size) {
   size = round_up(size);
@@ -26,7 +38,7 @@ Bytes Blocks::read(File& file, std::uint64_t offset, std::size_t size) {
 }
 
 std::uint64_t checksum(Bytes bytes, std::uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+  return with_vectors_cleared(XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed));
 }
 
 std::uint64_t checksum_of_pieces(const Pieces& pieces, std::uint64_t seed) {
