@@ -14,9 +14,9 @@ namespace {
 
 constexpr const char* first_part = store_folders.front();
 constexpr const char* end_file = "state/log-end";
+constexpr std::size_t digits = 16;  // Of each number in a name.
 
 std::vector<Mark> marks_in(Disk& disk, const std::string& part) {
-  constexpr std::size_t digits = 16;
   std::vector<Mark> marks;
   for (const std::string& name : disk.list(part)) {
     Mark mark{part};
@@ -72,10 +72,17 @@ bool is_true(Disk& disk, const Mark& mark) {
 }
 
 // Durably, or not at all if there is no room.
-bool rename_mark(Disk& disk, const std::string& from, const Mark& to) {
-  if (from != to.name() && !disk.rename(from, to.name())) return false;
-  disk.force_folder(to.part);
+bool rename_mark(Disk& disk, const std::string& part, const std::string& from,
+                 const std::string& to) {
+  if (from != to && !disk.rename(from, to)) return false;
+  disk.force_folder(part);
   return true;
+}
+
+// Into the digits that come before `end`.
+void write_hex(std::uint64_t field, std::string::iterator end) {
+  for (std::size_t left = digits; left > 0; --left, field >>= 4)
+    *--end = "0123456789abcdef"[field & 15];
 }
 
 // Gives its name, or nothing if there is no room.
@@ -84,7 +91,7 @@ std::optional<std::string> make_mark(Disk& disk, Mark mark) {
   if (!file) return std::nullopt;
   file->force();
   mark.self = self_of(disk, mark.part, mark.draft());
-  if (rename_mark(disk, mark.draft(), mark)) return mark.name();
+  if (rename_mark(disk, mark.part, mark.draft(), mark.name())) return mark.name();
   disk.remove(mark.draft());
   return std::nullopt;
 }
@@ -204,14 +211,17 @@ void advance_marks(Disk& disk, std::uint64_t log_end, std::uint64_t witnessed) {
     // The last start may have died before forcing its rename, which this one must not overtake.
     disk.force_folder(part);
     for (const Mark& mark : marks_in(disk, part)) {
-      if (!rename_mark(disk, mark.name(), {part, disk.fingerprint(""), mark.self, end})) return;
+      const Mark advanced{part, disk.fingerprint(""), mark.self, end};
+      if (!rename_mark(disk, part, mark.name(), advanced.name())) return;
     }
   }
 }
 
 EndMark::EndMark(Disk& disk, bool marked) : disk_(disk), address_(marked_log_end(disk, marked)) {
   const std::vector<Mark> marks = marks_in(disk, first_part);
-  if (marked && !marks.empty()) mark_ = marks.front();
+  if (!marked || marks.empty()) return;
+  name_ = marks.front().name();
+  named_ = marks.front().log_end;
 }
 
 void EndMark::prepare_for_full_disk() {
@@ -223,13 +233,14 @@ void EndMark::prepare_for_full_disk() {
 }
 
 bool EndMark::advance(std::uint64_t log_end) {
-  if (!mark_) return false;
-  Mark next = *mark_;
-  next.log_end = log_end;
+  if (name_.empty()) return false;
+  next_name_ = name_;
+  write_hex(log_end, next_name_.end());
   if (log_end < address_) limit_written_end(disk_, log_end);
-  if (rename_mark(disk_, mark_->name(), next)) {
-    mark_ = std::move(next);
-  } else if (log_end < mark_->log_end || !write_end(disk_, log_end)) {
+  if (rename_mark(disk_, first_part, name_, next_name_)) {
+    name_.swap(next_name_);
+    named_ = log_end;
+  } else if (log_end < named_ || !write_end(disk_, log_end)) {
     return false;
   }
   address_ = log_end;

@@ -1,5 +1,5 @@
 #pragma once
-#include <optional>
+#include <string>
 
 #include "store/disk/disk.hpp"
 
@@ -62,7 +62,9 @@ class EndMark {
  private:
   Disk& disk_;
   std::uint64_t address_;
-  std::optional<Mark> mark_;
+  std::string name_;  // Empty if there is no mark.
+  std::string next_name_;
+  std::uint64_t named_ = 0;  // The address in that name.
 };
 
 }  // namespace storage
