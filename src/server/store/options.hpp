@@ -51,6 +51,8 @@ struct StoreOptions {
   // A whole checkpoint is drafted this many extents at a time, with rests between: 50 MB/s at most.
   std::size_t extents_per_draft = 256;
   std::chrono::nanoseconds rest_between_drafts = std::chrono::milliseconds(20);
+  // Memory is shared out anew after this long, since that visits every shard of the page index.
+  std::chrono::nanoseconds rest_between_sharings = std::chrono::milliseconds(20);
   // The most for one write of the log, unless a single record is larger.
   std::uint64_t group_bytes = 4 << 20;
   // One write of the cleaner to a slow disk. Otherwise it writes less, which stays in the
@@ -85,6 +87,7 @@ struct StoreOptions {
             .checkpoint_bytes = 16 << 10,
             .extents_per_draft = 1,
             .rest_between_drafts = {},
+            .rest_between_sharings = {},
             .group_bytes = 16 << 10,
             .batch_bytes = 16 << 10,
             .quiet_steps = 10,

@@ -98,7 +98,21 @@ void Maintenance::survey() {
       excess(old, options_.old_version_bytes_when_short()) + contents_.index.unswept_bytes(),
       [&] { return others_only_read() && cleaner_.readers().reads_ended() == reads_ended; });
   space_.note_follower(tail_.held_bytes() > log_.forced() % segments_.size());
+  sharing_memory_.take([&] { return share_memory_if_due(); });
+}
+
+// The backlog takes its memory from the cache, so a sudden change in it cannot wait.
+Progress Maintenance::share_memory_if_due() {
+  const Time now = disk_.steady_now();
+  const std::uint64_t backlog = contents_.backlog.weight();
+  const std::uint64_t change =
+      std::max(backlog, backlog_when_shared_) - std::min(backlog, backlog_when_shared_);
+  if (now - memory_shared_ < options_.rest_between_sharings && change < options_.memory_bytes / 256)
+    return Progress::none;
+  memory_shared_ = now;
+  backlog_when_shared_ = backlog;
   share_memory();
+  return Progress::none;
 }
 
 bool Maintenance::do_jobs(bool eager) {

@@ -69,6 +69,7 @@ class Maintenance {
   [[nodiscard]] bool others_only_read() const;
   void survey();
   void share_memory();
+  Progress share_memory_if_due();
   void resize_files(bool eager, Tally& tally);
   // Says whether it folded.
   bool write_pages(bool eager, Tally& tally);
@@ -115,6 +116,8 @@ class Maintenance {
   Time refusals_aged_ = disk_.steady_now();
   Time checkpointed_ = disk_.steady_now();
   Time drafted_;
+  Time memory_shared_;
+  std::uint64_t backlog_when_shared_ = 0;
   Scrub scrub_{disk_, contents_, checkpoints_, options_.scrub_period};
   std::optional<CommitNumber> check_outs_copied_;  // Of the image. None until the first try.
   bool checkpoint_wanted_ = false;
@@ -135,6 +138,7 @@ class Maintenance {
   Turn mending_;
   Turn warming_;
   Turn scrubbing_;
+  Turn sharing_memory_;
 };
 
 }  // namespace strake::storage
