@@ -35,6 +35,7 @@ StoreThreads::StoreThreads(Store& store, std::function<void(Forced)> publish,
     });
   };
   log_threads_ = log_movers;
+  store_.listen_for_reads([this] { read_wanted_.raise(); });
   start("strake-log", &StoreThreads::move_log_on_own_cpu);
   start("strake-index", &StoreThreads::move_log);
   start("strake-room", &StoreThreads::make_room);
@@ -55,6 +56,8 @@ void StoreThreads::report_to(std::shared_ptr<ServerHealth> health) {
 void StoreThreads::stop() {
   stopping_ = true;
   step_wanted_.close();
+  read_wanted_.close();
+  store_.listen_for_reads(nullptr);
   threads_.clear();
 }
 
@@ -92,11 +95,8 @@ void StoreThreads::maintain() {
 }
 
 void StoreThreads::read_for_commits() {
-  set_priority(Priority::background);
   while (!stopping_ && !alarm_.sounded()) {
-    if (store_.read_for_commits()) continue;
-    const MutexLock lock(resting_);
-    if (!stopping_) std::this_thread::sleep_for(maintainer_rest / maintainers);
+    if (!store_.read_for_commits() && !read_wanted_.wait()) return;
   }
 }
 

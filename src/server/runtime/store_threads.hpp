@@ -56,7 +56,7 @@ class StoreThreads final : private LogDriver::Host {
   Signal step_wanted_;
   std::atomic<int> log_threads_ = 0;
   LogDriver driver_{store_, *this};
-  Mutex resting_;  // Idle readers take turns to look for work.
+  Signal read_wanted_;
   Mutex logging_;
   std::string logged_damage_ STRAKE_GUARDED_BY(logging_);
   std::atomic<bool> stopping_ = false;

@@ -188,6 +188,10 @@ bool Store::read_for_commits() {
   });
 }
 
+void Store::listen_for_reads(std::function<void()> wake) {
+  state_->contents.builder.orders().listen(std::move(wake));
+}
+
 bool Store::maintain() {
   const bool has_read = read_for_commits();
   return clean() || has_read;

@@ -260,6 +260,9 @@ class Store {
   // Likewise, makes some of the reads that commits wait for. These may be slow, so they are best
   // kept off the threads that clean, which every commit needs.
   bool read_for_commits();
+  // `wake` is called when one more thread should call that, until it gives false. It must not call
+  // the store. Null ends that.
+  void listen_for_reads(std::function<void()> wake);
   // A step of each.
   bool maintain();
   // Maintenance suits the size and pace of its writes to this.

@@ -62,6 +62,7 @@ class PageBuilder {
   // The same, for a commit that waits to have the page measured.
   void postpone_refresh(PageId id);
   bool refresh_postponed();
+  [[nodiscard]] ReadOrders& orders() { return orders_; }
   // Whether the page's newest version is in memory, or has been read whole for this commit and not
   // found damaged since. The read is left for refresh_postponed().
   [[nodiscard]] Admission check_readable(const PageRedo& redo, PageChecks& page_checks);

@@ -56,6 +56,7 @@ Admission PageLimit::check_by_trial(const PageRedo& redo) {
   if (trial == nullptr || trial->version != newest) {
     if (!wanted_.contains(key)) wanted_[key] = Buffer::copy(redo.records);
     has_trials_ = true;
+    builder_.orders().wake_reader();
     return Admission::page_awaited;
   }
   if (trial->after <= trial->before) return Admission::granted;

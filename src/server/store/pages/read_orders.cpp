@@ -11,10 +11,26 @@ constexpr unsigned batches_per_queue = 4;
 PageCheck ReadOrders::order(PageId id, QueueId queue, const ObjectSet& asked_about) {
   const MutexLock lock(mutex_);
   queues_[queue].pages.insert(id);
+  wake_once();
   PageCheck& page_check = waiting_[id];
   if (!page_check) page_check = std::make_shared<PageReport>();
   page_check->asked_about.add(asked_about);
   return page_check;
+}
+
+void ReadOrders::listen(std::function<void()> wake) {
+  const MutexLock lock(mutex_);
+  wake_ = std::move(wake);
+  woken_ = false;
+}
+
+void ReadOrders::wake_reader() {
+  const MutexLock lock(mutex_);
+  wake_once();
+}
+
+void ReadOrders::wake_once() {
+  if (wake_ && !std::exchange(woken_, true)) wake_();
 }
 
 std::optional<PageId> ReadOrders::take_next(Queue& queue) {
@@ -44,6 +60,7 @@ bool ReadOrders::give_turn(QueueId id, Queue& queue, Batch& batch) {
 ReadOrders::Batch ReadOrders::begin() {
   Batch batch;
   const MutexLock lock(mutex_);
+  woken_ = false;
   auto next = queues_.upper_bound(last_turn_);
   for (std::size_t in_vain = 0; in_vain < queues_.size() && batch.pages.size() < pages_per_batch;) {
     if (next == queues_.end()) next = queues_.begin();
@@ -56,6 +73,7 @@ ReadOrders::Batch ReadOrders::begin() {
       ++next;
     }
   }
+  if (!batch.pages.empty() && !waiting_.empty()) wake_once();
   return batch;
 }
 

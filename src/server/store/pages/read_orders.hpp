@@ -1,4 +1,5 @@
 #pragma once
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -29,6 +30,11 @@ class ReadOrders {
   [[nodiscard]] Batch begin();
   void end(const Batch& batch);
 
+  // `wake` is called, under a mutex, when one more thread should come and begin a batch.
+  void listen(std::function<void()> wake);
+  // For other work that those threads do.
+  void wake_reader();
+
  private:
   struct Queue {
     std::set<PageId> pages;  // Some may have been begun for another queue.
@@ -40,12 +46,16 @@ class ReadOrders {
   // Says whether that added a page to the batch.
   bool give_turn(QueueId id, Queue& queue, Batch& batch) STRAKE_REQUIRES(mutex_);
 
+  void wake_once() STRAKE_REQUIRES(mutex_);
+
   std::atomic<QueueId> last_queue_ = measurements;
   Mutex mutex_;
   std::map<PageId, PageCheck> waiting_ STRAKE_GUARDED_BY(mutex_);
   std::set<PageId> reading_ STRAKE_GUARDED_BY(mutex_);
   std::map<QueueId, Queue> queues_ STRAKE_GUARDED_BY(mutex_);
   QueueId last_turn_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::function<void()> wake_ STRAKE_GUARDED_BY(mutex_);
+  bool woken_ STRAKE_GUARDED_BY(mutex_) = false;  // Since the last begin().
 };
 
 }  // namespace strake::storage
