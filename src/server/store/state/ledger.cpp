@@ -38,7 +38,11 @@ Ledger::Ledger(Disk& disk, std::uint64_t salt)
 
 void Ledger::add(const Receipt& receipt) {
   const MutexLock lock(mutex_);
-  SessionVerdicts& verdicts = sessions_[receipt.session];
+  Session*& session = shortcuts_[receipt.session.session % shortcuts_.size()];
+  if (session == nullptr || session->first != receipt.session) {
+    session = &*sessions_.try_emplace(receipt.session).first;
+  }
+  SessionVerdicts& verdicts = session->second;
   const std::uint64_t ordinal = sequences::ordinal(receipt.session.session, receipt.sequence);
   SessionVerdicts block{packed_.block_for(receipt.session, ordinal)};
   SessionVerdicts& home = block.ranges.empty() ? verdicts : block;

@@ -75,6 +75,10 @@ class Ledger {
   // With only the newest few of their ranges.
   std::map<SessionKey, SessionVerdicts> sessions_ STRAKE_GUARDED_BY(mutex_);
   PackedRanges packed_ STRAKE_GUARDED_BY(mutex_);  // The rest.
+  // Shortcuts into `sessions_`, by the session's number. A search there takes a dozen memory
+  // misses.
+  using Session = std::pair<const SessionKey, SessionVerdicts>;
+  std::vector<Session*> shortcuts_ STRAKE_GUARDED_BY(mutex_) = std::vector<Session*>(16384);
   // Of all sessions, in both.
   std::uint64_t ranges_ STRAKE_GUARDED_BY(mutex_) = 0;
   Receipts receipts_;
