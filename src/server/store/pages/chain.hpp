@@ -100,11 +100,21 @@ class Chain {
 
   // These start the memory misses of append(), in two steps.
   void warm_end() const {
-    warm_all(std::span(&newest(), versions_.size() < versions_.capacity() ? 2 : 1));
-    live.page ? LivePage::warm_header(live.page.get()) : warm_one(base().cached);
+    const bool will_move = versions_.size() == versions_.capacity();
+    will_move ? warm_versions() : warm_all(std::span(&newest(), 2));
+    if (!live.page) return warm_one(base().cached);
+    LivePage::warm_header(live.page.get());
+    warm_one(*live.image);
   }
   void warm_for_edit(Serial serial) const {
     if (live.page) return live.page->warm_for_edit(serial);
+    if (base().cached) warm_one(*base().cached);
+  }
+
+  // Likewise for a fold.
+  void warm_versions() const { warm_all(versions_, 1024); }
+  void warm_images() const {
+    if (live.page) LivePage::warm_header(live.page.get());
     if (base().cached) warm_one(*base().cached);
   }
 

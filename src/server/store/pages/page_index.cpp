@@ -267,8 +267,10 @@ class PageIndex::Glance {
       held_ |= bit_of(id);
       ++count;
     }
-    for (const PageId id : ids.first(count))
-      chains.push_back(find_in(index.shard_of(id).chains, id));
+    for (const PageId id : ids.first(count)) {
+      const Chain* chain = chains.emplace_back(find_in(index.shard_of(id).chains, id));
+      if (chain != nullptr) warm_one(*chain);
+    }
   }
   Glance(const Glance&) = delete;
   Glance& operator=(const Glance&) = delete;
@@ -302,6 +304,7 @@ void PageIndex::warm_for_append(std::span<const PageRedo* const> changes) {
   for (const PageRedo* change : changes) {
     ids.push_back(change->page);
     table_.warm_head(change->page);
+    live_.table().warm_place(change->page);
   }
   const Glance glance(*this, {ids.data(), ids.size()});
   for (const Chain* chain : glance.chains) {
@@ -382,7 +385,12 @@ std::vector<PageId> PageIndex::unfolded_among(std::span<const PageChange> change
     }
     for (auto change = some.begin(); const Chain* chain : glance.chains) {
       const auto [page, commit] = *change++;
-      if (chain != nullptr && chain->base().commit < commit) pages.push_back(page);
+      if (chain == nullptr || chain->base().commit >= commit) continue;
+      pages.push_back(page);
+      chain->warm_versions();
+      chain->warm_images();
+      live_.table().warm_place(page);
+      table_.warm_head(page);
     }
   }
   sort_unique(pages);
@@ -631,6 +639,9 @@ void PageIndex::copy_rows(PageId first, std::span<PageRow> rows, std::vector<Kep
   for (PageId i = 0; i < rows.size(); i += 4) table_.warm_head(first + i);
   Shard& shard = shard_of(first);
   const MutexLock lock(shard.mutex);
+  for (PageId id = first; id - first < rows.size(); ++id) {
+    if (head(id).dirty) warm_one(shard.chains.at(id).base().commit);
+  }
   for (PageRow& copy : rows) {
     if (!shard.kept.empty()) std::ranges::move(shard.kept.of(first), std::back_inserter(kept));
     copy = row(shard, first++);

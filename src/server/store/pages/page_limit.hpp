@@ -19,6 +19,7 @@ class PageLimit {
   // Growth counts here from when it is admitted until it has been indexed.
   void admit(const Redo& part);
   void indexed(const PageRedo& redo) { admitted(redo.page) -= redo.growth; }
+  void warm(PageId page) { warm_one(admitted(page)); }
   // Makes the trials that check() waits for, which reads the disk. Says whether there were any.
   bool run_trials();
 

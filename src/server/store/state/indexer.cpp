@@ -5,7 +5,7 @@
 namespace strake::storage {
 namespace {
 
-constexpr std::size_t most_redo_warmed = 2048;
+constexpr std::size_t most_redo_warmed = 8192;
 constexpr std::size_t most_pending_kept = 4096;  // Room for more is given back after use.
 
 std::size_t offset_in(const Reassembled::Part& part, const PageRedo& redo) {
@@ -15,7 +15,7 @@ std::size_t offset_in(const Reassembled::Part& part, const PageRedo& redo) {
 }  // namespace
 
 void Indexer::add(const Reassembled::Part& part, CommitNumber commit, Backlog::Entry& entry) {
-  warm_all(part.redo.pages());
+  warm_all(part.redo.pages(), most_redo_warmed);
   for (const PageRedo& redo : part.redo.pages()) {
     pending_.push_back({parts_.size(), commit, &redo});
     entry.changes.push_back({redo.page, commit});
@@ -44,6 +44,7 @@ std::uint64_t Indexer::index(std::span<const Pending> changes, bool serving, boo
     const bool one_record = first == last && redo.objects.ranges().size() == 1;
     warm(part.logged.bytes().subspan(offset_in(part, redo), redo.records.size()),
          one_record ? RedoRecord::header_size : most_redo_warmed);
+    page_limit_.warm(redo.page);
     redos.push_back(change.redo);
   }
   index_.warm_for_append({redos.data(), redos.size()});
