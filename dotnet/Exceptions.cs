@@ -107,10 +107,19 @@ public sealed class DeniedException : StrakeException
     internal DeniedException(Failure failure) : base(failure) { }
 }
 
-/// <summary>The transaction id, token, upload or connection belongs to a history that this server does not have.</summary>
+/// <summary>The transaction id, token, position, upload or connection belongs to a history that this server does not have.</summary>
 public sealed class HistoryDiscardedException : StrakeException
 {
     internal HistoryDiscardedException(Failure failure) : base(failure) { }
+}
+
+/// <summary>The trail lacks entries that the call needs: they have passed its limits, or are damaged.</summary>
+public sealed class TrailGapException : StrakeException
+{
+    internal TrailGapException(Failure failure, string next) : base(failure) => Next = next;
+
+    /// <summary>Give this position to the same call to go on without them.</summary>
+    public string Next { get; }
 }
 
 /// <summary>The program broke a rule of the interface.</summary>

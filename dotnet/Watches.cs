@@ -13,6 +13,12 @@ public readonly record struct Change(ulong Commit, ObjectId Id, string Account, 
 /// <param name="Changes">Otherwise whole commits, in order of commit and then of id.</param>
 public sealed record News(bool Reread, IReadOnlyList<Change> Changes)
 {
+    /// <summary>
+    /// Once this news has been dealt with, another watch can begin here. Unless this watch began at a position too, only
+    /// news with changes has one.
+    /// </summary>
+    public string? Position { get; init; }
+
     /// <summary>Nothing has happened.</summary>
     public bool IsEmpty => !Reread && Changes.Count == 0;
 }
@@ -59,6 +65,7 @@ public sealed unsafe class Watch : IDisposable
             strake_news* news;
             handle.Check(strake_watch_next(handle.Raw, milliseconds, &news));
             News copy = news->reread == 0 && news->count == 0 ? None : new(news->reread != 0, ChangesOf(news));
+            if (*news->position != 0) copy = copy with { Position = Utf8.Decode(news->position) };
             GC.KeepAlive(handle);
             return copy;
         }
@@ -91,9 +98,13 @@ public sealed unsafe partial class Database
     /// <param name="within">
     /// How long the server may gather news: at most, and by default, 200 ms. With zero it sends each commit at once.
     /// </param>
+    /// <param name="after">
+    /// A position in the trail. The watch first tells of the commits since, and later takes what it misses from the trail.
+    /// </param>
+    /// <exception cref="TrailGapException">The trail no longer has the commits after that position.</exception>
     /// <exception cref="NotFoundException">A file does not exist.</exception>
     public Watch Watch(
-        IEnumerable<ObjectId>? objects = null, IEnumerable<FileId>? files = null, TimeSpan? within = null,
+        IEnumerable<ObjectId>? objects = null, IEnumerable<FileId>? files = null, TimeSpan? within = null, string? after = null,
         CancellationToken cancellationToken = default)
     {
         ObjectId[] allObjects = objects?.ToArray() ?? [];
@@ -102,6 +113,7 @@ public sealed unsafe partial class Database
         nint watch;
         fixed (ObjectId* objectIds = allObjects)
         fixed (FileId* fileIds = allFiles)
+        fixed (byte* position = Utf8.Terminated(after, nameof(after)))
         {
             var options = new strake_watch_options
             {
@@ -111,17 +123,18 @@ public sealed unsafe partial class Database
                 files = fileIds,
                 file_count = (nuint)allFiles.Length,
                 within_us = within is { } span ? Math.Max(Arguments.NotNegative(span.Ticks, nameof(within)) / 10, 1) : 0,
+                after = position,
             };
             handle.Check(strake_begin_watch(handle.Raw, &options, &watch));
         }
         return new Watch(Handle.Own(nameof(Watch), watch, handle));
     }
 
-    /// <inheritdoc cref="Watch(IEnumerable{ObjectId}, IEnumerable{FileId}, TimeSpan?, CancellationToken)"/>
-    public Watch Watch(ObjectId id, TimeSpan? within = null, CancellationToken cancellationToken = default) =>
-        Watch([id], null, within, cancellationToken);
+    /// <inheritdoc cref="Watch(IEnumerable{ObjectId}, IEnumerable{FileId}, TimeSpan?, string, CancellationToken)"/>
+    public Watch Watch(ObjectId id, TimeSpan? within = null, string? after = null, CancellationToken cancellationToken = default) =>
+        Watch([id], null, within, after, cancellationToken);
 
-    /// <inheritdoc cref="Watch(IEnumerable{ObjectId}, IEnumerable{FileId}, TimeSpan?, CancellationToken)"/>
-    public Watch Watch(FileId file, TimeSpan? within = null, CancellationToken cancellationToken = default) =>
-        Watch(null, [file], within, cancellationToken);
+    /// <inheritdoc cref="Watch(IEnumerable{ObjectId}, IEnumerable{FileId}, TimeSpan?, string, CancellationToken)"/>
+    public Watch Watch(FileId file, TimeSpan? within = null, string? after = null, CancellationToken cancellationToken = default) =>
+        Watch(null, [file], within, after, cancellationToken);
 }

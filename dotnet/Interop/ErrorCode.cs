@@ -21,4 +21,5 @@ internal enum ErrorCode
     NoMemory = 15,
     OtherError = 16,
     Cancelled = 17,
+    TrailGap = 18,
 }

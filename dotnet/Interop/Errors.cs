@@ -28,6 +28,7 @@ internal static unsafe class Errors
             ErrorCode.Corrupt => new CorruptException(failure),
             ErrorCode.Denied => new DeniedException(failure),
             ErrorCode.HistoryDiscarded => new HistoryDiscardedException(failure),
+            ErrorCode.TrailGap => new TrailGapException(failure, Utf8.Decode(error->position)),
             ErrorCode.Misuse => new MisuseException(failure),
             ErrorCode.NoMemory => new InsufficientMemoryException(message, inner),
             ErrorCode.Cancelled => CancellationScope.Cancelled(inner),

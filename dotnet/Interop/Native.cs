@@ -99,6 +99,11 @@ internal static unsafe partial class Native
     [DllImport(Library)] public static extern ErrorCode strake_changed_names(nint view, strake_revision* from, nint* scan);
     [DllImport(Library)] public static extern ErrorCode strake_scan_next_difference(nint scan, strake_difference** difference);
     [DllImport(Library)] public static extern ErrorCode strake_revert(nint txn, strake_bytes file, strake_revision* to, ObjectId* part_after, strake_reverted* done);
+    [DllImport(Library)] public static extern ErrorCode strake_position(nint db, byte** position);
+    [DllImport(Library)] public static extern ErrorCode strake_commits(nint db, byte* after, FileId* files, nuint file_count, nuint most, nint* page);
+    [DllImport(Library)] public static extern ErrorCode strake_history(nint db, ObjectId id, byte* before, nuint most, nint* page);
+    [DllImport(Library)] public static extern ErrorCode strake_trail_page_next(nint page, strake_trail_entry** entry);
+    [DllImport(Library)] public static extern ErrorCode strake_trail_page_info(nint page, strake_trail_info** info);
     [DllImport(Library)] public static extern ErrorCode strake_begin_watch(nint db, strake_watch_options* options, nint* watch);
     [DllImport(Library)] public static extern ErrorCode strake_watch_next(nint watch, ulong wait_ms, strake_news** news);
     [DllImport(Library)] public static extern ErrorCode strake_watch_descriptor(nint watch, int* descriptor);

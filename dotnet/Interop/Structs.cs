@@ -23,6 +23,7 @@ internal unsafe struct strake_error
     public ObjectId @object;
     public byte* holder;
     public byte* txn_id;
+    public byte* position;
 }
 
 internal unsafe struct strake_options
@@ -146,6 +147,34 @@ internal struct strake_reverted
     public ObjectId stopped_after;
 }
 
+internal unsafe struct strake_trail_entry
+{
+    public byte* position;
+    public ulong commit;
+    public long time_ns;
+    public byte* account;
+    public byte* label;
+    public byte* @event;
+    public ObjectId* objects;
+    public nuint object_count;
+    public FileId* emptied_files;
+    public nuint emptied_file_count;
+    public FileId* dropped_files;
+    public nuint dropped_file_count;
+    public IndexId* indexes;
+    public nuint index_count;
+    public IndexId* dropped_indexes;
+    public nuint dropped_index_count;
+    public int catalogue;
+}
+
+internal unsafe struct strake_trail_info
+{
+    public byte* next;
+    public int more;
+    public byte* begins;
+}
+
 internal unsafe struct strake_watch_options
 {
     public nuint size;
@@ -154,6 +183,7 @@ internal unsafe struct strake_watch_options
     public FileId* files;
     public nuint file_count;
     public ulong within_us;
+    public byte* after;
 }
 
 internal unsafe struct strake_change
@@ -170,4 +200,5 @@ internal unsafe struct strake_news
     public int reread;
     public nuint count;
     public strake_change** changes;
+    public byte* position;
 }

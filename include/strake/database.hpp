@@ -8,6 +8,7 @@
 #include <strake/claim.hpp>
 #include <strake/counters.hpp>
 #include <strake/result.hpp>
+#include <strake/trail.hpp>
 #include <strake/transaction.hpp>
 #include <strake/watch.hpp>
 
@@ -180,8 +181,24 @@ class Database {
   // Oldest first.
   [[nodiscard]] std::vector<RevisionInfo> revisions();
 
+  // The trail's newest position. Every commit that has been acknowledged is at it or before it.
+  [[nodiscard]] TrailPosition position();
+  // Up to `most` entries that follow a position, oldest first. With no position they are the
+  // trail's first. With files, they are the commits that changed those, and list no other objects.
+  // A view that begins afterwards sees all of them.
+  //
+  // Throws TrailGap if the next entries are gone, HistoryDiscarded for a position that this
+  // database has never had, or Denied for a file.
+  [[nodiscard]] TrailPage commits(const TrailPosition& after = {},
+                                  std::span<const FileId> files = {},
+                                  std::size_t most = TrailPage::usual_commits);
+  // Likewise, the commits before a position that changed an object, newest first. With no position
+  // they are the latest. Each entry lists only that object, or the emptying of its file.
+  [[nodiscard]] TrailPage history(ObjectId object, const TrailPosition& before = {},
+                                  std::size_t most = TrailPage::usual_changes);
+
   // Tells of changes to the objects, which need not exist yet, and to any object in the files.
-  // Throws NotFound for a file, or LimitExceeded.
+  // Throws NotFound for a file, or LimitExceeded. With a position, it throws as commits() does.
   [[nodiscard]] Watch watch(std::span<const ObjectId> objects, std::span<const FileId> files = {},
                             WatchOptions options = {});
   [[nodiscard]] Watch watch(ObjectId object, WatchOptions options = {});

@@ -80,7 +80,8 @@ enum {
   STRAKE_MISUSE = 14,
   STRAKE_NO_MEMORY = 15,
   STRAKE_OTHER_ERROR = 16, /* Such as a failed system call, or a callback that threw. */
-  STRAKE_CANCELLED = 17
+  STRAKE_CANCELLED = 17,
+  STRAKE_TRAIL_GAP = 18
 };
 
 /* Its strings are never null, and are empty where they do not apply. */
@@ -91,6 +92,7 @@ typedef struct strake_error {
   strake_object_id object; /* For STRAKE_CONFLICT, _NOT_FOUND, _CLAIMED and _CLAIM_LOST. */
   const char* holder;      /* For STRAKE_CLAIMED. */
   const char* txn_id;      /* For STRAKE_OUTCOME_UNKNOWN. */
+  const char* position;    /* For STRAKE_TRAIL_GAP: where to go on. */
 } strake_error;
 
 /* The last failure on this thread, which lasts until the next. Never null. */
@@ -105,6 +107,7 @@ typedef struct strake_upload strake_upload;
 typedef struct strake_claim strake_claim;
 typedef struct strake_check_out_list strake_check_out_list;
 typedef struct strake_revision_list strake_revision_list;
+typedef struct strake_trail_page strake_trail_page;
 typedef struct strake_watch strake_watch;
 typedef struct strake_cancellation strake_cancellation;
 
@@ -426,6 +429,48 @@ typedef struct strake_reverted {
 strake_code strake_revert(strake_txn* txn, strake_bytes file, const strake_revision* to,
                           const strake_object_id* part_after, strake_reverted* done);
 
+/* The trail. A position is the text that C++, Python and the commands use. Null or empty text is no
+ * position. */
+
+/* Free it with strake_free(). */
+strake_code strake_position(strake_db* db, char** position);
+/* With `most` zero, these take the default. */
+strake_code strake_commits(strake_db* db, const char* after, const strake_file_id* files,
+                           size_t file_count, size_t most, strake_trail_page** page);
+strake_code strake_history(strake_db* db, strake_object_id id, const char* before, size_t most,
+                           strake_trail_page** page);
+
+typedef struct strake_trail_entry {
+  const char* position;
+  strake_commit_number commit;
+  int64_t time_ns; /* From 1970, by the server's clock. */
+  const char* account;
+  const char* label;
+  const char* event;
+  const strake_object_id* objects;
+  size_t object_count;
+  const strake_file_id* emptied_files;
+  size_t emptied_file_count;
+  const strake_file_id* dropped_files;
+  size_t dropped_file_count;
+  const strake_index_id* indexes;
+  size_t index_count;
+  const strake_index_id* dropped_indexes;
+  size_t dropped_index_count;
+  int32_t catalogue;
+} strake_trail_entry;
+
+typedef struct strake_trail_info {
+  const char* next; /* Give this to the same call to go on. */
+  int32_t more;
+  const char* begins;
+} strake_trail_info;
+
+/* Null at the end. It and all that it points to last until the next step, or the page is closed. */
+strake_code strake_trail_page_next(strake_trail_page* page, const strake_trail_entry** entry);
+/* It lasts until the page is closed. */
+strake_code strake_trail_page_info(strake_trail_page* page, const strake_trail_info** info);
+
 /* Watches */
 
 typedef struct strake_watch_options {
@@ -435,6 +480,7 @@ typedef struct strake_watch_options {
   const strake_file_id* files;
   size_t file_count;
   uint64_t within_us; /* Rounded down to milliseconds, so 1 tells of each commit as it happens. */
+  const char* after;  /* A position in the trail, from which to begin. */
 } strake_watch_options;
 
 typedef struct strake_change {
@@ -449,6 +495,7 @@ typedef struct strake_news {
   int32_t reread; /* Changes have been lost: read all that is watched again. */
   size_t count;
   const strake_change* const* changes;
+  const char* position; /* Where another watch can begin. It may be empty. */
 } strake_news;
 
 strake_code strake_begin_watch(strake_db* db, const strake_watch_options* options,

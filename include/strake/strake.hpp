@@ -11,6 +11,7 @@
 #include <strake/revision.hpp>
 #include <strake/scan.hpp>
 #include <strake/text.hpp>
+#include <strake/trail.hpp>
 #include <strake/transaction.hpp>
 #include <strake/upload.hpp>
 #include <strake/view.hpp>

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include <strake/ids.hpp>
+#include <strake/trail.hpp>
 
 namespace strake {
 
@@ -35,6 +35,9 @@ struct News {
   std::vector<Change> changes{};
   // One for each of those commits, in order.
   std::vector<Author> authors{};
+  // Once this news has been dealt with, another watch can begin here. Unless this watch began at a
+  // position too, only news with changes has one.
+  TrailPosition position{};
 
   // Throws Misuse unless the change's commit is among them.
   [[nodiscard]] const Author& author(const Change& change) const;
@@ -45,6 +48,9 @@ struct WatchOptions {
   // How long the server may gather news, to send it in fewer messages. With zero each commit is
   // sent as it happens. Longer than the default is the same as the default.
   std::chrono::milliseconds within{200};
+  // With a position, the watch first tells of the commits since. From then on it takes whatever it
+  // misses from the trail, and says `reread` only if that cannot tell.
+  TrailPosition after{};
 };
 
 // Tells of commits to some objects and files. No writer waits for it. Each commit after it began
@@ -54,7 +60,8 @@ struct WatchOptions {
 // Ownership  Move-only. It ends when destroyed, and keeps the connection open until then.
 // Threads    One at a time.
 // Failures   While the server is out of reach there is no news. Afterwards there is `reread`,
-//            unless the server is sure that nothing was missed. A call after a move throws Misuse.
+//            unless it began at a position, or the server is sure that nothing was missed. A call
+//            after a move throws Misuse.
 class Watch {
  public:
   Watch(Watch&& other) noexcept;

@@ -141,6 +141,21 @@ struct type_caster<strake::python::Text> {
   }
 };
 
+// It is plain text, and None is no position.
+template <>
+struct type_caster<strake::TrailPosition> {
+  PYBIND11_TYPE_CASTER(strake::TrailPosition, const_name("str | None"));
+
+  bool load(handle source, bool /*convert*/) {
+    if (!source.is_none()) value = strake::TrailPosition::parse(strake::python::to_text(source));
+    return true;
+  }
+  static handle cast(const strake::TrailPosition& position, return_value_policy /*policy*/,
+                     handle /*parent*/) {
+    return position ? strake::python::to_str(position.to_string()).release() : none().release();
+  }
+};
+
 template <>
 struct type_caster<strake::TransactionId> {
   PYBIND11_TYPE_CASTER(strake::TransactionId, const_name("TransactionId"));

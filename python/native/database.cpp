@@ -12,6 +12,7 @@
 #include "native/errors.hpp"
 #include "native/plain_method.hpp"
 #include "native/revisions.hpp"
+#include "native/trail.hpp"
 #include "native/transactions.hpp"
 #include "native/watch.hpp"
 
@@ -279,9 +280,9 @@ std::shared_ptr<PyClaim> claim(PyDatabase& self, py::handle objects, const Text&
 }
 
 std::shared_ptr<PyWatch> watch(PyDatabase& self, py::handle objects, py::handle files,
-                               py::handle within) {
-  const WatchOptions options =
-      within.is_none() ? WatchOptions() : WatchOptions{to_duration(within)};
+                               py::handle within, const TrailPosition& after) {
+  WatchOptions options{.after = after};
+  if (!within.is_none()) options.within = to_duration(within);
   const auto object_ids = to_ids<ObjectId>(objects);
   const auto file_ids = to_ids<FileId>(files);
   // Objects need not exist yet, so nothing else would notice a file's number among them.
@@ -355,7 +356,7 @@ void define_database(py::module_& module) {
       .def("outcome", outcome, "id"_a)
       .def("claim", claim, "objects"_a, "label"_a = "")
       .def("watch", watch, "objects"_a = py::tuple(), "files"_a = py::tuple(), py::kw_only(),
-           "within"_a = py::none())
+           "within"_a = py::none(), "after"_a = py::none())
       .def("upload",
            [](PyDatabase& self) {
              return self.adopt(self.share(
@@ -366,6 +367,7 @@ void define_database(py::module_& module) {
            [](PyDatabase& self) { return self.share(std::mem_fn(&Database::status_json)); });
   define_check_outs(type);
   define_revisions(type);
+  define_trail(type);
   module.def("connect", connect);
   module.def("last_waits", waits_of_last);
   module.def("parse_transaction_id", [](TransactionId id) { return id; });

@@ -29,6 +29,8 @@ py::object to_exception(const Error& error) {
     exception.attr("object") = lost->object();
   } else if (const auto* doubt = dynamic_cast<const OutcomeUnknown*>(&error)) {
     exception.attr("id") = doubt->id();
+  } else if (const auto* gap = dynamic_cast<const TrailGap*>(&error)) {
+    exception.attr("next") = gap->next();
   }
   return exception;
 }

@@ -21,7 +21,7 @@ py::object to_news(const News& news) {
         invoke(author_type, author.commit, to_str(author.account, "replace"),
                to_str(author.label, "replace"), author.own);
   }
-  return invoke(value_class("News"), news.reread, changes, authors);
+  return invoke(value_class("News"), news.reread, changes, authors, news.position);
 }
 
 // Takes one turn, which is short so that other threads can use or close the watch. It fills `news`

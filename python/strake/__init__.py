@@ -28,6 +28,7 @@ from strake.errors import (
     OutcomeUnknown,
     SnapshotExpired,
     StorageFull,
+    TrailGap,
     Unavailable,
 )
 from strake.values import (
@@ -51,6 +52,9 @@ from strake.values import (
     Revision,
     RevisionInfo,
     Savepoint,
+    TrailEntry,
+    TrailPage,
+    TrailPosition,
     TransactionId,
     Verdict,
     Waits,
@@ -94,6 +98,10 @@ __all__ = [
     "Scan",
     "SnapshotExpired",
     "StorageFull",
+    "TrailEntry",
+    "TrailGap",
+    "TrailPage",
+    "TrailPosition",
     "Transaction",
     "TransactionId",
     "Unavailable",

@@ -22,6 +22,8 @@ from strake.values import (
     Revision,
     RevisionInfo,
     Savepoint,
+    TrailPage,
+    TrailPosition,
     TransactionId,
     Verdict,
     Waits,
@@ -245,12 +247,20 @@ class Database(_Closable):
         """Names the present state, which is kept for so many seconds, or until it is dropped."""
     def drop_revision(self, revision: Revision | _Key) -> None: ...
     def revisions(self) -> list[RevisionInfo]: ...
+    def position(self) -> TrailPosition: ...
+    def commits(
+        self, after: TrailPosition | None = None, files: int | Iterable[int] = (), most: int = 1000
+    ) -> TrailPage: ...
+    def history(
+        self, id: ObjectId, before: TrailPosition | None = None, most: int = 100
+    ) -> TrailPage: ...
     def watch(
         self,
         objects: ObjectId | Iterable[ObjectId] = (),
         files: int | Iterable[int] = (),
         *,
         within: float | None = None,
+        after: TrailPosition | None = None,
     ) -> Watch: ...
     def upload(self) -> Upload: ...
     def counters(self) -> Counters: ...

@@ -1,6 +1,6 @@
 """What Strake raises. Each message says what to do next, and each error can be pickled."""
 
-from strake.values import ObjectId, TransactionId
+from strake.values import ObjectId, TrailPosition, TransactionId
 
 
 class Error(Exception):
@@ -71,10 +71,16 @@ class Denied(Error):
 
 
 class HistoryDiscarded(Error):
-    """The transaction id or token belongs to a history that this server does not have.
+    """The transaction id, token or position belongs to a history that this server does not have.
 
     Or the server has gone back to one that this connection had left: connect again.
     """
+
+
+class TrailGap(Error):
+    """The trail lacks entries that the call needs: they have passed its limits, or are damaged."""
+
+    next: TrailPosition  # Give this to the same call to go on without them.
 
 
 class Misuse(Error):

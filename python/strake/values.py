@@ -9,6 +9,7 @@ from strake import _native
 ObjectId: TypeAlias = int  # Never reused. Zero is no object.
 CommitNumber: TypeAlias = int  # Later commits have higher numbers.
 Savepoint: TypeAlias = int
+TrailPosition: TypeAlias = str  # A place in the trail. Keep it as it is.
 
 
 class FileId(int):
@@ -100,6 +101,32 @@ class CheckOut(NamedTuple):
     broken_by: str | None  # The administrator who broke it.
 
 
+class TrailEntry(NamedTuple):
+    """A commit, or a change to the accounts or their rights."""
+
+    position: TrailPosition
+    commit: CommitNumber
+    time: float  # As time.time(), by the server's clock.
+    account: str
+    label: str  # The update's, or else its connection's.
+    event: str  # For people: what it did to a check-out, a revision, an account or a right.
+    objects: list[ObjectId]  # That it created, wrote, added to or erased.
+    emptied_files: list[FileId]  # In which it erased objects that are not listed, as a drop does.
+    dropped_files: list[FileId]
+    indexes: list[IndexId]
+    dropped_indexes: list[IndexId]
+    catalogue: bool  # It changed a global name, or created or dropped a file or an index.
+
+
+class TrailPage(NamedTuple):
+    """Some of the answer to Database.commits() or history()."""
+
+    entries: list[TrailEntry]
+    next: TrailPosition  # Give this to the same call to go on.
+    more: bool  # Otherwise the call has come to the end, for now.
+    begins: TrailPosition  # The trail knows nothing up to this position.
+
+
 class Follow(NamedTuple):
     """How far prefetch() follows references: aligned, little-endian ids within objects."""
 
@@ -151,6 +178,8 @@ class News:
     reread: bool  # Changes have been lost: read all that is watched again.
     changes: list[Change]  # Otherwise whole commits, in order.
     authors: dict[CommitNumber, Author] = dataclasses.field(default_factory=dict, compare=False)
+    # Where another watch can begin. Unless this one began at a position, only changes bring one.
+    position: TrailPosition | None = dataclasses.field(default=None, compare=False)
 
     def author(self, change: Change) -> Author:
         """Say who made one of `changes`."""

@@ -1,4 +1,4 @@
-foreach(page backup dump failures install monitoring revisions security sizing)
+foreach(page backup dump failures install monitoring revisions security sizing trail)
   add_test(NAME Manual.${page}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_page ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} docs/${page}.md)
 endforeach()

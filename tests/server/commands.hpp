@@ -25,6 +25,7 @@ enum Exit {
   bad_dump = 21,
   copied_folder = 22,
   incomplete = 23,
+  trail_gap = 24,
 };
 
 inline void PrintTo(const Ran& ran, std::ostream* to) {

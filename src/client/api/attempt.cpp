@@ -4,10 +4,24 @@
 
 #include <strake/errors.hpp>
 
+#include "api/catalogue.hpp"
 #include "api/staging.hpp"
 #include "tree/rebalancer.hpp"
 
 namespace strake::api {
+namespace {
+
+void declare_dropped_files(Attempt::Open& open) {
+  std::vector<FileId> returned;
+  for (const FileId file : open.dropped) {
+    if (find_key(open, roots::file_ids, key_of(static_cast<std::uint64_t>(file))))
+      returned.push_back(file);
+  }
+  open.work.check_out_terms().dropped_files = open.dropped;
+  open.work.check_out_terms().returned_files = std::move(returned);
+}
+
+}  // namespace
 
 Attempt::Attempt(std::shared_ptr<client::Client> client, bool managed) : managed_(managed) {
   open_.emplace(std::move(client));
@@ -115,7 +129,7 @@ CommitNumber Attempt::commit(client::CommitStart& start) {
     const auto began = start.take();
     small_uploads_ = std::move(state.small_uploads);
     for (const auto& upload : small_uploads_) upload->check_unspent(id_);
-    if (!state.dropped.empty()) state.work.check_out_terms().dropped_files = state.dropped;
+    if (!state.dropped.empty()) declare_dropped_files(state);
     // One that was begun by hand may have been passed into another's function since.
     if (!managed_) state.work.participant().enclose(false);
     state.work.lift_limit();  // Its keys have been counted, but not the splits that they need.

@@ -87,6 +87,8 @@ Claim Database::claim(ObjectId object, std::string_view label) {
 Watch Database::watch(std::span<const ObjectId> objects, std::span<const FileId> files,
                       WatchOptions options) {
   if (options.within.count() < 0) throw Misuse("WatchOptions::within must not be negative");
+  if (options.after && objects.empty() && files.empty())
+    throw Misuse("a watch that begins at a position needs an object or a file");
   if (std::ranges::count(objects, ObjectId{}) > 0) api::no_such_object({});
   api::run_view(client(), [&](const auto& attempt) {
     for (const FileId file : files) api::require_file(attempt->open(), file);

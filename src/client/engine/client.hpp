@@ -58,6 +58,9 @@ class Client final : private Link::Listener {
   [[nodiscard]] protocol::CheckOuts check_outs();
   [[nodiscard]] protocol::Revisions revisions();
   [[nodiscard]] protocol::Sizes sizes(ExtentIndex first);
+  // Each makes one request, and waits out a restart of the server.
+  [[nodiscard]] trail::Listing list(protocol::ListCommits request);
+  [[nodiscard]] trail::Listing list(protocol::ListChanges request);
   // For an administrator. It waits out a restart of the server.
   void note_finished(protocol::BackupFinished backup);
   // An administrator's. See protocol/rights.hpp.

@@ -3,13 +3,19 @@
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
+#include "engine/trail_entries.hpp"
 #include "model/limits.hpp"
 
 namespace strake::client {
+namespace {
+
+constexpr std::uint32_t entries_per_catch_up = 1000;
+
+}  // namespace
 
 Watcher::Watcher(std::shared_ptr<Client> client, std::span<const ObjectId> objects,
                  std::span<const FileId> files, WatchOptions options)
-    : client_(std::move(client)) {
+    : client_(std::move(client)), told_(options.after) {
   if (objects.size() + files.size() > limits::watched) {
     throw LimitExceeded(fmt::format(
         "a connection may watch {} objects and files; watch whole files instead", limits::watched));
@@ -17,6 +23,7 @@ Watcher::Watcher(std::shared_ptr<Client> client, std::span<const ObjectId> objec
   request_ = {.objects = by_page({objects.begin(), objects.end()}),
               .files = {files.begin(), files.end()},
               .within = std::min(options.within, WatchOptions().within)};
+  if (told_) std::ignore = client_->list(listing_request(1));  // So that a bad position throws.
   if (begin()) return;
   unsubscribe();
   throw Unavailable("the server did not begin the watch in time; try again");
@@ -29,7 +36,7 @@ bool Watcher::begin() {
   for (Patience patience(client_->deadline());;
        std::ignore = client_->await(lock, *subscribing_, patience)) {
     client_->await_session(lock, patience.deadline);
-    if (poll().reread) return true;
+    if (poll().reread || source_ != Source::feed) return true;
     if (client_->over(patience.deadline)) return false;
   }
 }
@@ -49,6 +56,7 @@ News Watcher::next(Duration wait) {
   const Waiters::Condition has_news = [this]() STRAKE_REQUIRES(client_mutex) { return has_work(); };
   for (const Time until = client_->now() + wait;; client_->wait(lock, until, has_news)) {
     News news = poll();
+    if (told_) news.position = told_;
     mind_bell();
     if (news || client_->over(until)) return news;
   }
@@ -77,6 +85,8 @@ bool Watcher::has_work() const {
   const auto& current = client_->current_;
   if (!current && client_->barred()) return true;
   if (subscribing_) return subscribing_->done();
+  if (listing_) return listing_->done();
+  if (source_ != Source::feed) return current.has_value();
   return !feed_->changes.empty() || (current && !current->feeds.is_open(request_.key));
 }
 
@@ -84,27 +94,88 @@ News Watcher::poll() {
   if (!client_->current_) client_->raise_if_barred();
   if (subscribing_) {
     if (!subscribing_->done()) return {};
-    const std::shared_ptr<Call> call = std::exchange(subscribing_, nullptr);
-    if (!call->reply) {
-      if (!request_.since) *feed_ = {};  // The reread is still owed.
-    } else if (!std::holds_alternative<protocol::Done>(*call->reply)) {
-      if (client_->current_) client_->current_->feeds.close(request_.key);
-      *feed_ = {};
-      if (!request_.since) std::ignore = expect<protocol::Done>(*call->reply);
-    } else if (!request_.since) {
-      std::ignore = feed_->take();
-      return {.reread = true};
-    }
+    if (take_subscription(*std::exchange(subscribing_, nullptr))) return {.reread = true};
+  }
+  News news;
+  if (listing_) {
+    if (!listing_->done()) return {};
+    if (const auto call = std::exchange(listing_, nullptr); call->reply)
+      news = take_listing(*call->reply);
   }
   if (restores_ != client_->counters_.restores) *feed_ = {};
-  if (!feed_->changes.empty()) return feed_->take();
-  if (client_->connected() && !client_->current_->feeds.is_open(request_.key)) subscribe();
+  if (!news && source_ == Source::feed) news = take_feed();
+  if (news || !client_->connected()) return news;
+  if (!client_->current_->feeds.is_open(request_.key)) {
+    subscribe();
+  } else if (source_ != Source::feed) {
+    listing_ = client_->ask(listing_request(source_ == Source::trail ? entries_per_catch_up : 0));
+  }
   return {};
+}
+
+bool Watcher::take_subscription(Call& call) {
+  if (!call.reply) {
+    if (!request_.since) *feed_ = {};  // What it has missed is still owed.
+  } else if (!std::holds_alternative<protocol::Done>(*call.reply)) {
+    if (client_->current_) client_->current_->feeds.close(request_.key);
+    *feed_ = {};
+    if (!request_.since) std::ignore = expect<protocol::Done>(*call.reply);
+  } else if (!request_.since && told_) {
+    if (source_ == Source::feed) source_ = Source::trail;
+  } else if (!request_.since) {
+    std::ignore = feed_->take();
+    return true;
+  }
+  return false;
+}
+
+News Watcher::take_feed() {
+  News news = feed_->take();
+  std::erase_if(news.changes, [&](const Change& it) { return it.commit <= told_.commit; });
+  std::erase_if(news.authors, [&](const Author& it) { return it.commit <= told_.commit; });
+  if (told_ && feed_->through > told_.commit) told_ = {told_.history, *feed_->through};
+  if (news) news.position = {client_->witness_->history, news.changes.back().commit};
+  return news;
+}
+
+News Watcher::take_listing(protocol::Reply& reply) {
+  const auto* failure = std::get_if<protocol::Failure>(&reply);
+  if (failure != nullptr && (failure->cause == protocol::Cause::trail_gap ||
+                             failure->cause == protocol::Cause::history_discarded)) {
+    source_ = Source::trails_end;
+    return {};
+  }
+  auto& listing = expect<trail::Listing>(reply);
+  if (source_ == Source::trails_end) {
+    source_ = Source::feed;
+    told_ = listing.newest;
+    return {.reread = true};
+  }
+  News news;
+  for (trail::Entry& raw : listing.entries) {
+    TrailEntry entry = unpack(std::move(raw));
+    if (!entry.emptied_files.empty()) {
+      source_ = Source::trails_end;
+      return {};
+    }
+    const CommitNumber commit = entry.position.commit;
+    for (const ObjectId object : entry.objects) news.changes.push_back({commit, object});
+    if (!entry.objects.empty())
+      news.authors.push_back({commit, std::move(entry.account), std::move(entry.label)});
+  }
+  told_ = listing.next;
+  if (!listing.more) source_ = Source::feed;
+  return news;
+}
+
+protocol::ListCommits Watcher::listing_request(std::uint32_t entries) const {
+  return {told_, entries, request_.files, request_.objects};
 }
 
 void Watcher::subscribe() {
   restores_ = client_->counters_.restores;
   request_.key = ++client_->last_key_;
+  if (source_ != Source::feed) *feed_ = {};
   request_.since = feed_->through;
   subscribing_ = client_->ask(request_);
   client_->contain(

@@ -8,9 +8,12 @@ namespace strake::client {
 // nothing. Otherwise it subscribes afresh, and says "reread" only once the server has agreed, so
 // that no commit falls between the reread and the next news. It does either only when it is asked
 // for news, so a watch that nobody looks at stops costing the server anything.
+//
+// One that began at a position reads the trail in place of that reread. It has subscribed first, so
+// the trail and the feed overlap, and it drops what the feed repeats.
 class Watcher {
  public:
-  // Waits for the server. Throws Denied, LimitExceeded or Unavailable.
+  // Waits for the server. Throws Denied, HistoryDiscarded, LimitExceeded, TrailGap or Unavailable.
   Watcher(std::shared_ptr<Client> client, std::span<const ObjectId> objects,
           std::span<const FileId> files, WatchOptions options);
   Watcher(const Watcher&) = delete;
@@ -27,8 +30,19 @@ class Watcher {
   void mind_bell() STRAKE_REQUIRES(client_mutex);
 
  private:
+  enum class Source : std::uint8_t {
+    feed,
+    trail,
+    trails_end,  // The trail cannot tell. It asks where that ends, and then says "reread".
+  };
+
   [[nodiscard]] bool has_work() const STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] News poll() STRAKE_REQUIRES(client_mutex);
+  // Says whether the program must reread.
+  [[nodiscard]] bool take_subscription(Call& call) STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] News take_feed() STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] News take_listing(protocol::Reply& reply) STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] protocol::ListCommits listing_request(std::uint32_t entries) const;
   // Says whether the server agreed in time.
   [[nodiscard]] bool begin();
   void subscribe() STRAKE_REQUIRES(client_mutex);
@@ -37,6 +51,9 @@ class Watcher {
   std::shared_ptr<Client> client_;
   protocol::TakeWatch request_;
   std::shared_ptr<Call> subscribing_;
+  std::shared_ptr<Call> listing_;  // Never at once with that.
+  Source source_ = Source::feed;
+  TrailPosition told_;  // Through which it has told everything, if it began at a position.
   const std::shared_ptr<Feed> feed_ = std::make_shared<Feed>();  // Guarded by the client's mutex.
   std::uint64_t restores_ = 0;  // Tells the history that the feed is of.
   std::unique_ptr<Bell> bell_;

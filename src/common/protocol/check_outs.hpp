@@ -74,8 +74,9 @@ struct CheckOutTerms {
   // It fails unless they stand, and are its account's: the failure's `holder` has the first that
   // does not. One that comes twice running is only relied on.
   std::vector<CheckOutNumber> required;
-  std::vector<FileId> dropped_files;  // The redo does not show an empty one go, or return.
-  std::optional<Change> change;       // Such a commit has no redo: the server writes that.
+  std::vector<FileId> dropped_files;     // The redo does not show an empty one go, or return.
+  std::optional<Change> change;          // Such a commit has no redo: the server writes that.
+  std::vector<FileId> returned_files{};  // Those of `dropped_files` that exist afterwards.
 };
 
 struct ListCheckOuts {};  // Answered by CheckOuts.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <strake/errors.hpp>
+#include <strake/trail.hpp>
 
 #include "protocol/release.hpp"
 
@@ -25,6 +26,7 @@ void Failure::raise() const {
     case Cause::corrupt: throw Corrupt(message);
     case Cause::denied: throw Denied(message);
     case Cause::history_discarded: throw HistoryDiscarded(message);
+    case Cause::trail_gap: throw TrailGap(message, TrailPosition::parse(holder));
     case Cause::misuse: throw Misuse(message);
   }
   throw Error(message);

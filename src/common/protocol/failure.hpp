@@ -30,12 +30,14 @@ struct Failure {
     moving,       // No failure: the session goes on, but the primary is about to hand over.
     claim_lost,
     already_exists,
+    trail_gap,
   };
 
   Cause cause = Cause::misuse;
   std::string message;
   ObjectId object{};
-  // Of the claim. With the last three causes, the HOST:PORT to try, if any.
+  // Of the claim. From a member that does not serve, the HOST:PORT to try, if any. With a gap in
+  // the trail, the position from which to go on.
   std::string holder;
 
   [[noreturn]] void raise() const;

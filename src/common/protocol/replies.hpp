@@ -117,9 +117,10 @@ struct UnknownReply {
   [[nodiscard]] static UnknownReply in_place_of(const auto& /*known*/) { return {}; }
 };
 
-using Reply = std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status,
-                           Inventory, BackupDate, FreshPages, AsidePages, CheckOuts, Revisions,
-                           Joined, Differences, GrantsChanged, Grants, Owners, Sizes, UnknownReply>;
+using Reply =
+    std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status, Inventory,
+                 BackupDate, FreshPages, AsidePages, CheckOuts, Revisions, Joined, Differences,
+                 GrantsChanged, Grants, Owners, Sizes, trail::Listing, UnknownReply>;
 
 struct Anchor {
   Key key = 0;

@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "model/redo.hpp"
+#include "model/trail.hpp"
 #include "protocol/check_outs.hpp"
 #include "protocol/revisions.hpp"
 #include "protocol/rights.hpp"
@@ -198,6 +199,23 @@ struct TakeWatch {
   Duration within = Duration::max();  // News is gathered for no longer, if the server has room.
 };
 
+// The trail's entries after a position, or from its beginning. Answered by a trail::Listing.
+struct ListCommits {
+  TrailPosition after;
+  std::uint32_t entries = 0;  // With zero it only tells the trail's ends.
+  // Unless both are empty, it wants only the commits that changed these, and no other objects.
+  std::vector<FileId> files{};
+  std::vector<PageObjects> objects{};
+  std::optional<CommitNumber> through{};  // For a backup.
+};
+
+// The commits that changed an object before a position, or ever. Answered by a trail::Listing.
+struct ListChanges {
+  ObjectId object{};
+  TrailPosition before;
+  std::uint32_t entries = 0;
+};
+
 // The snapshot of an open view, in any session.
 struct SnapshotName {
   std::uint64_t history = 0;
@@ -289,11 +307,11 @@ struct UnknownRequest {
 
 // No request at all just delivers the disclosure, and is not answered. A request's place in
 // this list is its number, so new ones go at the end. Each of those must be answered.
-using Request =
-    std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, CommitPart, Commit,
-                 AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch, JoinSnapshot,
-                 AskInventory, End, Identify, Enclose, NoteBackup, CheckChunks, BackupFinished,
-                 AskAside, ListCheckOuts, RevisionRequest, RightsRequest, AskSizes, UnknownRequest>;
+using Request = std::variant<std::monostate, Fetch, ListPages, TakePages, TakeSerials, CommitPart,
+                             Commit, AskOutcome, TakeClaim, AskStatus, Ping, Goodbye, TakeWatch,
+                             JoinSnapshot, AskInventory, End, Identify, Enclose, NoteBackup,
+                             CheckChunks, BackupFinished, AskAside, ListCheckOuts, RevisionRequest,
+                             RightsRequest, AskSizes, ListCommits, ListChanges, UnknownRequest>;
 
 struct ClientMessage {
   static constexpr bool extensible = true;

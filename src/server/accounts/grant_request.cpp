@@ -83,12 +83,13 @@ void require_sound(const GroupDropped& dropped, const Accounts& accounts) {
 
 }  // namespace
 
-std::optional<AccountRecord> record_for(const GrantChange& change, const Accounts& accounts) {
+std::optional<AccountRecord> record_for(const NotedGrantChange& noted, const Accounts& accounts) {
+  const GrantChange& change = noted.change;
   std::visit([&](const auto& known) { require_sound(known, accounts); }, change);
   Grants after = accounts.grants;
   after.apply(change);
   if (after == accounts.grants) return std::nullopt;
-  return AccountRecord{.revision = accounts.revision + 1, .change = change};
+  return AccountRecord{.revision = accounts.revision + 1, .change = noted};
 }
 
 const Grant* grant_in(const GrantChange& change) {

@@ -8,10 +8,10 @@ namespace strake {
 
 // The record that carries it out, or nothing if it would change nothing. Throws NotFound,
 // AlreadyExists or Misuse.
-[[nodiscard]] std::optional<AccountRecord> record_for(const GrantChange& change,
+[[nodiscard]] std::optional<AccountRecord> record_for(const NotedGrantChange& noted,
                                                       const Accounts& accounts);
 
-// For the server's log. `resource` says what a grant is on.
+// For the server's log and the trail. `resource` says what a grant is on.
 [[nodiscard]] std::string describe(const GrantChange& change, std::string_view resource);
 // Null for a change to a group.
 [[nodiscard]] const Grant* grant_in(const GrantChange& change);

@@ -78,6 +78,7 @@ std::deque<ArchiveRecord> GroupUnpacker::unpack(const GroupBytes& bytes) {
     if constexpr (std::is_same_v<Item, storage::Reassembled>) {
       WholeCommit commit{item.number, group.time};
       for (const auto& part : item.parts) commit.parts.push_back(part.redo);
+      commit.note.bytes = item.note;
       records.emplace_back(std::move(commit));
     } else if constexpr (std::is_same_v<Item, ExtentRecord>) {
       records.emplace_back(item);

@@ -16,10 +16,20 @@ namespace strake {
 using storage::GroupBytes;
 using storage::LogExcerpt;
 
+// A commit's trail::Note. Format 1 stored a WholeCommit, which therefore encodes none of this.
+struct UnstoredNote {
+  struct Nothing {};
+  [[nodiscard]] static Nothing encoded() { return {}; }
+  [[nodiscard]] static UnstoredNote parse(Nothing /*nothing*/) { return {}; }
+
+  Buffer bytes;
+};
+
 struct WholeCommit {
   CommitNumber number = 0;
   std::chrono::system_clock::time_point time;  // When it was written to the log.
   std::vector<Redo> parts;
+  UnstoredNote note{};
 };
 
 // Names one state among all the copies of a history, since no two runs of a server share an epoch.

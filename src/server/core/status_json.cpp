@@ -117,6 +117,9 @@ Json describe(const StoreStatus& store) {
           {"disk_bytes", store.disk_bytes},
           {"old_version_bytes", store.old_version_bytes},
           {"scrubbed_pages", store.scrubbed_pages},
+          {"trail_bytes", store.trail_bytes},
+          {"trail_damaged", store.trail_damage.empty() ? 0 : 1},
+          {"trail_begins", store.trail_begins},
           {"revisions", store.revisions},
           {"revision_bytes", store.revision_bytes},
           {"revision_limit_bytes", store.revision_limit},
@@ -164,6 +167,12 @@ Json describe(const AdmissionControl::Figures& core, LineFigures fresh_work) {
   return json;
 }
 
+Json notes(const StoreStatus& store, const HostReport& host) {
+  Json list = host.notes;
+  if (!store.trail_damage.empty()) list.push_back(store.trail_damage);
+  return list;
+}
+
 Json problems(const StoreStatus& store, const HostReport& host) {
   Json list = host.problems;
   if (!store.damage.empty()) list.push_back(store.damage);
@@ -193,7 +202,7 @@ std::string Report::to_json(const StoreStatus& store, const HostReport& host) co
             {"backup_age_seconds", host.backup_age ? Json(seconds(*host.backup_age)) : Json()},
             {"metrics", host.metrics_address},
             {"problems", problems(store, host)},
-            {"notes", host.notes},
+            {"notes", notes(store, host)},
             {"admission", describe(admission, host.fresh_work)},
             {"store", describe(store)}};
   if (host.archive) {

@@ -2,6 +2,7 @@
 #   disk/         The disk's interface, and the real one
 #   log/          The log's files
 #   pages/        Page images and their index
+#   trail/        Who changed what, and when
 #   state/        Checkpoints, and what they hold
 #   recovery/     Opening a store, and telling whose it is
 #   space/        Room on the disk

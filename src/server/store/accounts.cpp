@@ -19,8 +19,8 @@ void change(Accounts& accounts, const AccountRevoked& revoked) {
   accounts.grants.forget(revoked.name);
 }
 
-void change(Accounts& accounts, const GrantChange& grant_change) {
-  accounts.grants.apply(grant_change);
+void change(Accounts& accounts, const NotedGrantChange& noted) {
+  accounts.grants.apply(noted.change);
 }
 
 void change(Accounts& accounts, const ArchiveSetting& archive) { accounts.archive = archive; }
@@ -53,8 +53,8 @@ bool replaces_all(const AccountRecord& record) {
 }
 
 bool takes_rights_away(const AccountRecord& record) {
-  const auto* grant_change = std::get_if<GrantChange>(&record.change);
-  return grant_change != nullptr ? narrows(*grant_change)
+  const auto* grant_change = std::get_if<NotedGrantChange>(&record.change);
+  return grant_change != nullptr ? narrows(grant_change->change)
                                  : std::holds_alternative<AccountRevoked>(record.change);
 }
 

@@ -9,6 +9,7 @@
 #include "model/grants.hpp"
 #include "model/redo.hpp"
 #include "model/role.hpp"
+#include "model/trail.hpp"
 
 // Who may connect and where the archive is, and the log's records that change that. Nothing here
 // lets its holder connect, so it may go to backups and archives as it is.
@@ -90,9 +91,14 @@ struct Format4AccountsReplaced {
   std::vector<AccountAdded> accounts;
 };
 
+struct NotedGrantChange {
+  GrantChange change;
+  trail::Note note{};  // For the trail.
+};
+
 // The order is that of their types on disk.
 using AccountChange = std::variant<Format4AccountsReplaced, AccountAdded, AccountRevoked,
-                                   AccountsReplaced, ArchiveSetting, GrantChange>;
+                                   AccountsReplaced, ArchiveSetting, NotedGrantChange>;
 
 struct AccountRecord {
   std::uint64_t revision = 0;  // Rises with each record.

@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -10,6 +11,24 @@ namespace strake {
 
 // The room that is made for a refused commit is kept this long at least. Ask again sooner.
 inline constexpr std::chrono::milliseconds refusal_period{2000};
+
+struct TrailOptions {
+  static constexpr int least_volumes = 16;
+
+  // The oldest entries go once the trail has passed either limit. If either is zero, there is none.
+  std::uint64_t bytes = std::uint64_t{32} << 30;
+  std::chrono::seconds age = std::chrono::days(3650);
+
+  std::uint64_t volume_bytes = 256 << 20;
+  std::uint32_t stretches_per_index = 64;
+  std::uint64_t write_bytes = 256 << 10;       // Entries are saved once they take this much.
+  std::uint64_t most_unsaved_bytes = 8 << 20;  // While the disk has no room for them.
+
+  [[nodiscard]] bool keep_none() const { return bytes == 0 || age.count() == 0; }
+  [[nodiscard]] std::uint64_t bytes_per_volume() const {
+    return std::min(volume_bytes, std::max<std::uint64_t>(bytes / least_volumes, 1));
+  }
+};
 
 // Only the first few are for the server to set. The rest let tests make rare paths common.
 struct StoreOptions {
@@ -25,6 +44,7 @@ struct StoreOptions {
   std::uint64_t old_version_bytes = std::uint64_t{64} << 30;
   // Past this much kept for revisions, no more can be made.
   std::uint64_t revision_bytes = std::uint64_t{64} << 30;
+  TrailOptions trail{};
   // For a restore or a load, which takes any page that can be stored. Release 0.2.0 let a mended
   // page pass limits::spilled_page, and a load may keep more of a page's objects on it.
   bool importing = false;
@@ -77,6 +97,7 @@ struct StoreOptions {
   [[nodiscard]] static constexpr StoreOptions tiny() {
     return {.memory_bytes = 256 << 10,
             .old_version_bytes = 256 << 10,
+            .trail = {.volume_bytes = 192 << 10, .stretches_per_index = 1, .write_bytes = 8 << 10},
             .segment_bytes = 64 << 10,
             .slab_bytes = 32 << 10,
             .min_tail_bytes = 32 << 10,

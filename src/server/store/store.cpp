@@ -134,6 +134,7 @@ std::uint64_t Store::history() const { return state_->history; }
 const std::vector<Epoch>& Store::epochs() const { return state_->epochs; }
 std::vector<Extent> Store::recovered_extents() const { return state_->contents.ledger.extents(); }
 const storage::PageOwners& Store::owners() const { return state_->contents.ledger.owners(); }
+trail::Trail& Store::trail() { return state_->contents.trail; }
 std::chrono::system_clock::time_point Store::time_of_day() const { return state_->disk.now(); }
 
 void Store::draw_ids() {
@@ -213,6 +214,7 @@ StoreStatus Store::status() const {
   const Slabs::Usage slabs = state.contents.file.slabs().usage();
   const SpaceUse kept = state.contents.index.space_use();
   const RevisionList revised = revisions();
+  const trail::Trail::Status trail = state.contents.trail.status();
   return {.log_bytes = state.log.forced() - root.replay.resume.address,
           .checkpoint = root.replay.commit,
           .checkpoints = root.checkpoints,
@@ -235,7 +237,10 @@ StoreStatus Store::status() const {
           .kept_image_bytes = state.contents.index.kept_bytes(),
           .largest_revision = revised.all.empty() ? std::nullopt
                                                   : std::optional(*std::ranges::max_element(
-                                                        revised.all, {}, &RevisionInfo::bytes))};
+                                                        revised.all, {}, &RevisionInfo::bytes)),
+          .trail_bytes = trail.bytes,
+          .trail_begins = trail.begins.to_string(),
+          .trail_damage = trail.damage};
 }
 
 }  // namespace strake

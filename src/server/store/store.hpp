@@ -34,6 +34,9 @@ class LogTail;
 class PageOwners;
 class Snapshots;
 }  // namespace storage
+namespace trail {
+class Trail;
+}
 
 struct ExtentRecord {
   ExtentIndex index = 0;
@@ -111,7 +114,8 @@ enum class Admission : std::uint8_t {
 struct Purpose {
   // It may never be of use, so it takes no room that the follower's log needs.
   bool provisional = false;
-  bool drops_file = false;  // It may take the last room, even if it empties no page.
+  bool drops_file = false;     // It may take the last room, even if it empties no page.
+  std::size_t note_bytes = 0;  // Of the note that its commit will be appended with.
 };
 
 struct StoreStatus {
@@ -136,6 +140,9 @@ struct StoreStatus {
   std::uint64_t revision_limit = 0;    // Or what the disk has room for, if that is less.
   std::uint64_t kept_image_bytes = 0;  // What they take of the page file so far.
   std::optional<RevisionInfo> largest_revision{};
+  std::uint64_t trail_bytes = 0;
+  std::string trail_begins{};
+  std::string trail_damage{};
 };
 
 // Told how far a long job has come, in any unit.
@@ -189,6 +196,9 @@ class Store {
   // Whose each page is, as of the forced commits. From any thread.
   [[nodiscard]] const storage::PageOwners& owners() const;
 
+  // Who changed what, as of the forced commits. For trail/search.hpp, from any thread.
+  [[nodiscard]] trail::Trail& trail();
+
   // The forced revisions: see model/revision.hpp. From any thread. No I/O.
   [[nodiscard]] RevisionList revisions() const;
   [[nodiscard]] std::optional<OpenRevision> open_revision(const Revision& wanted) const;
@@ -210,7 +220,9 @@ class Store {
   // As far as is known. No I/O.
   [[nodiscard]] bool is_damaged(PageId page) const;
   LogPosition append_part(const TransactionId& id, const Redo& part);
-  LogPosition append_commit(const TransactionId& id, CommitNumber commit, const Redo& last_part);
+  // The note is a trail::Note. With none, the trail begins after this commit.
+  LogPosition append_commit(const TransactionId& id, CommitNumber commit, const Redo& last_part,
+                            Buffer note = {});
   // Needs an admit({}) that was granted. New extents come in the order of their indexes.
   LogPosition append_extent(ExtentIndex index, const Extent& extent);
   // A revocation, or the first accounts, may use the room that a full disk keeps for restarts.

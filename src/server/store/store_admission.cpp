@@ -13,11 +13,13 @@ constexpr std::uint64_t most_groups_queued = 16;
 // Where reads take less, it is not the disk's queue that holds the cleaner back.
 constexpr Duration queueing_read = std::chrono::milliseconds(20);
 
-Space::Demand demand_of(std::span<const Redo> parts, const PageIndex& index) {
+Space::Demand demand_of(std::span<const Redo> parts, std::size_t note_bytes,
+                        const PageIndex& index) {
   Space::Demand demand;
   std::optional<ExtentIndex> extent;
   for (const Redo& part : parts) {
-    if (part.size() > 0) demand.log += LogWriter::room_for(part.size_for_log());
+    const std::size_t noted = &part == &parts.back() ? note_bytes : 0;
+    if (part.size() > 0) demand.log += LogWriter::room_for_commit(part.size_for_log(), noted);
     for (const PageRedo& redo : part.pages()) {
       demand.pages += redo.growth;
       demand.empties |= redo.empties;
@@ -62,7 +64,7 @@ Admission Store::admit(std::span<const Redo> parts, Purpose purpose,
                        std::span<const Redo* const> overtaken) {
   State& state = *state_;
   if (parts.empty()) return state.pipeline->admit_small(state.space.check_small_record());
-  Space::Demand demand = demand_of(parts, state.contents.index);
+  Space::Demand demand = demand_of(parts, purpose.note_bytes, state.contents.index);
   demand.provisional = purpose.provisional;
   demand.empties |= purpose.drops_file;
   Admission admission = Admission::granted;

@@ -25,9 +25,9 @@ LogPosition Store::append_part(const TransactionId& id, const Redo& part) {
 }
 
 LogPosition Store::append_commit(const TransactionId& id, CommitNumber commit,
-                                 const Redo& last_part) {
+                                 const Redo& last_part, Buffer note) {
   check(commit == ++state_->appended_commit, "commit numbers count up by one");
-  return state_->log.append(CommitRecord{id, commit, last_part.for_log()});
+  return state_->log.append(CommitRecord{id, commit, last_part.for_log()}, std::move(note));
 }
 
 LogPosition Store::append_extent(ExtentIndex index, const Extent& extent) {

@@ -36,6 +36,7 @@ BackupReader::BackupReader(const std::filesystem::path& folder) : folder_(open_b
   if (auto listed = file.next<std::vector<SavedRevision>>()) revisions_ = std::move(*listed);
   if (auto listed = file.next<std::vector<UnsavedRevision>>()) left_out_ = std::move(*listed);
   if (auto listed = file.next<std::vector<RevisionExpiry>>()) expiries_ = std::move(*listed);
+  trail_end_ = file.next<RecordPoint>();
   while (auto listed = file.next<ExtentOwners>()) owners_.push_back(std::move(*listed));
   if (!manifest || !manifest->inventory.credentials || has_epoch != epoch_.has_value() ||
       !std::ranges::is_sorted(revisions_, {}, &SavedRevision::page_files) ||
@@ -76,6 +77,14 @@ void BackupReader::read_pages(const std::function<void(const PageRecord&)>& each
     reached(revision.record);
   }
   read_up_to(manifest_.page_files.size());
+}
+
+void BackupReader::read_trail(const std::function<void(const trail::Listing&)>& each) const {
+  if (!trail_end_) return;
+  RecordReader file(folder_, trail_name, trail_kind);
+  file.read_ahead();
+  while (const auto listing = file.next<trail::Listing>()) each(*listing);
+  if (file.end() != trail_end_) file.report_damage("it is not the file that the manifest lists");
 }
 
 }  // namespace strake::backup

@@ -21,8 +21,8 @@ struct PageRecord {
 
 // Except in format 1, a second record follows: the epoch that made the commit. From format 4 on, a
 // third lists the revisions that it has, oldest first, and a fourth those that it lacks. From
-// format 6 on, a fifth says when revisions expire, and each further one has the owners of one
-// extent's pages.
+// format 6 on, a fifth says when revisions expire, a sixth where the file of the trail ends, and
+// each further one has the owners of one extent's pages.
 struct Manifest {
   protocol::Inventory inventory;
   WallTime taken;                       // Just after the state was chosen.
@@ -44,6 +44,9 @@ struct UnsavedRevision {
 
 inline constexpr FileKind manifest_kind = {'S', 'T', 'R', 'A', 'K', 'M', 'A', 'N'};
 inline constexpr FileKind pages_kind = {'S', 'T', 'R', 'A', 'K', 'P', 'G', 'S'};
+// Its records are listings of the trail, in order.
+inline constexpr FileKind trail_kind = {'S', 'T', 'R', 'A', 'K', 'T', 'R', 'L'};
+inline constexpr const char* trail_name = "trail";
 
 // Checks all that it reads. Throws Corrupt, naming the file and the place, or DiskError.
 class BackupReader {
@@ -64,6 +67,7 @@ class BackupReader {
   void read_pages(const std::function<void(const PageRecord&)>& each,
                   const std::function<void(const RevisionRecord&)>& reached,
                   const OnProgress& progress) const;
+  void read_trail(const std::function<void(const trail::Listing&)>& each) const;
 
  private:
   Directory folder_;
@@ -72,6 +76,7 @@ class BackupReader {
   std::vector<SavedRevision> revisions_;
   std::vector<UnsavedRevision> left_out_;
   std::vector<RevisionExpiry> expiries_;
+  std::optional<RecordPoint> trail_end_;
   std::vector<ExtentOwners> owners_;
 };
 

@@ -18,6 +18,7 @@ constexpr auto rest = std::chrono::milliseconds(1);
 StoreOptions options_for(std::size_t extents) {
   constexpr std::size_t row_bytes = 16;
   return {.memory_bytes = (std::size_t{1} << 30) + extents * extent_pages * row_bytes,
+          .trail = {.bytes = 0},  // Filling it is no change to what it holds.
           .importing = true,
           .max_tail_bytes = 256 << 20};
 }

@@ -36,6 +36,11 @@ class NewDatabase final : private LogDriver::Host {
   Forced flush();
   // For a core to take over from the calls above, all but flush().
   [[nodiscard]] Store& store() { return store_; }
+  [[nodiscard]] Disk& disk() { return disk_; }
+  // Where its trail begins, if it is now finished with these accounts.
+  [[nodiscard]] TrailPosition first_position(const Accounts& accounts) const {
+    return {store_.history(), last_commit_, accounts.revision + 1};
+  }
   // Once that core has gone.
   void take_back() { last_commit_ = flush().state.commit(); }
 

@@ -8,6 +8,7 @@
 #include "backup/new_database.hpp"
 #include "backup/oversized_pages.hpp"
 #include "backup/page_importer.hpp"
+#include "backup/restored_trail.hpp"
 #include "folder/errors.hpp"
 #include "model/limits.hpp"
 
@@ -84,6 +85,8 @@ class Restorer {
     if (redo.size() > 0) database_.commit(std::array{redo.finish()});
   }
 
+  void copy_trail(const BackupReader& backup) { trail_.copy(backup); }
+
   // It reads on to the commit after the last one wanted, for the changes to the accounts between
   // the two, but not past `latest`.
   void roll_forward(const ArchiveReader& archive, CommitId from, WallTime latest,
@@ -148,7 +151,7 @@ class Restorer {
       return entry.second.role == Role::administrator;
     });
     if (options.trial) {
-      database_.finish(for_another_database(std::move(accounts)));
+      complete(for_another_database(std::move(accounts)), {});
       return reached_;
     }
     if (!options.until && !reached_.shortfall) {
@@ -161,7 +164,7 @@ class Restorer {
     }
     predecessors_.lineages.push_back(exporter_.lineage);
     std::ranges::copy(options.replaced, std::back_inserter(predecessors_.lineages));
-    database_.finish(import_credentials(std::move(accounts)), predecessors_);
+    complete(import_credentials(std::move(accounts)), predecessors_);
     return reached_;
   }
 
@@ -171,6 +174,11 @@ class Restorer {
 
  private:
   [[nodiscard]] bool arrived() const { return until_ == reached_.commit; }
+
+  void complete(const Credentials& credentials, const Predecessors& predecessors) {
+    trail_.finish(database_.first_position(credentials.accounts));
+    database_.finish(credentials, predecessors);
+  }
 
   // A cluster's primary writes the tail beside its standbys, and the end once they have answered.
   void note_unconfirmed(const ArchiveReader& archive) {
@@ -201,7 +209,10 @@ class Restorer {
   // The backup may know of more ids than the archive did at that point, and none may come back.
   void take(const ExtentRecord& record) {
     if (record.index > extents_.size()) report_lost_grant();
-    if (merge_grant(extents_, record)) database_.append({record.index, extents_[record.index]});
+    if (!merge_grant(extents_, record)) return;
+    const ExtentRecord merged{record.index, extents_[record.index]};
+    database_.append(merged);
+    trail_.take(merged);
   }
 
   void take(const std::vector<Extent>& extents) {
@@ -217,8 +228,11 @@ class Restorer {
       }
     }
     oversized_.commit(commit.number, commit.parts);
+    trail_.take(commit);
     reached_ = {commit.number, commit.time};
   }
+
+  void take(const AccountRecord& record) { trail_.take(record); }
 
   template <class Other>
   void take(const Other& /*record*/) {}
@@ -234,6 +248,7 @@ class Restorer {
   std::vector<Extent> extents_;
   NewDatabase database_;
   OversizedPages oversized_{database_};
+  RestoredTrail trail_{database_.disk()};
 };
 
 std::optional<ArchiveReader> open_archive(const RestoreOptions& options, std::uint64_t history) {
@@ -285,6 +300,7 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
   Restorer restorer(options.folder, backup.manifest(), until);
   restorer.copy_pages(backup, progress);
   restorer.copy_owners(backup);
+  restorer.copy_trail(backup);
   if (archive) {
     const auto* time = options.until ? std::get_if<WallTime>(&*options.until) : nullptr;
     restorer.roll_forward(*archive, backup.commit(), time != nullptr ? *time : WallTime::max(),

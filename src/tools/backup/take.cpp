@@ -6,6 +6,7 @@
 
 #include "accounts/accounts.hpp"
 #include "backup/new_folder.hpp"
+#include "backup/trail_backup.hpp"
 #include "engine/writing/page_scan.hpp"
 
 namespace strake::backup {
@@ -157,6 +158,9 @@ class Copier {
   }
   // The server cannot keep old versions for as long as the rests would take.
   void hurry() { pacer_.reset(); }
+  void pace(std::size_t bytes) {
+    if (pacer_) pacer_->after(bytes);
+  }
   [[nodiscard]] std::vector<RecordPoint> finish() { return files_.finish(); }
 
  private:
@@ -200,7 +204,7 @@ class Copier {
     client::PageScan scan(view, runs, from.commit);
     scan.allow_queueing(std::chrono::milliseconds(500));
     while (auto step = scan.next()) {
-      if (pacer_) pacer_->after(step->page.size());
+      pace(step->page.size());
       // This throws Corrupt for a damaged page, which no restore could use.
       const bool empty = step->page.count() == 0;
       // An empty page is recorded only if it may replace another.
@@ -235,7 +239,8 @@ void announce(client::Client& client) {
   client::Work(client).note_backup(protocol::BackupStage::coming);
 }
 
-Taken take_in(client::Client& primary, client::Client& client, Copier& copier, NewFolder& folder) {
+Taken take_in(client::Client& primary, client::Client& client, Copier& copier, TrailCopier& trail,
+              NewFolder& folder) {
   client::Work view(client);
   Manifest manifest{view.inventory(/*credentials=*/true)};
   const protocol::BackupDate date = view.note_backup(protocol::BackupStage::begun);
@@ -243,7 +248,9 @@ Taken take_in(client::Client& primary, client::Client& client, Copier& copier, N
   const std::vector<ExtentOwners> owners = client.owners(/*known=*/true).known;
   copier.copy_revisions(client, manifest.inventory.commit);
   copier.despite_bad_reads([&] { copier.copy(view, manifest.inventory); });
+  trail.copy_through(manifest.inventory, std::bind_front(&Copier::pace, &copier));
   manifest.page_files = copier.finish();
+  const RecordPoint trail_end = trail.finish();
 
   RecordWriter file = folder.make_file(draft_of(manifest_name), manifest_kind);
   file.add(manifest);
@@ -251,6 +258,7 @@ Taken take_in(client::Client& primary, client::Client& client, Copier& copier, N
   file.add(copier.revisions());
   file.add(copier.left_out());
   file.add(copier.expiries());
+  file.add(trail_end);
   for (const ExtentOwners& of_extent : owners) file.add(of_extent);
   file.seal();
   // The name marks a whole backup, which no later one clears away.
@@ -275,10 +283,11 @@ Taken take(client::Client& primary, client::Client& source,
            const std::filesystem::path& destination, const OnProgress& progress) {
   NewFolder folder(destination);
   Copier copier(source, folder, progress);
+  TrailCopier trail(source, folder);
   for (;;) {
     try {
       announce(primary);
-      return take_in(primary, source, copier, folder);
+      return take_in(primary, source, copier, trail, folder);
     } catch (const SnapshotExpired&) {
       if (!copier.try_again()) {
         throw SnapshotExpired(

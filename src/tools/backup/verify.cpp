@@ -30,6 +30,7 @@ std::string verify_backup(const fs::path& path, const OnProgress& progress) {
   std::uint64_t pages = 0;
   backup.read_pages([&](const PageRecord& /*record*/) { ++pages; },
                     [](const RevisionRecord& /*record*/) {}, progress);
+  backup.read_trail([](const trail::Listing& /*listing*/) {});
   const Manifest& manifest = backup.manifest();
   std::string found = fmt::format(
       "ok: a backup of history {:016x} at commit {}, taken {}, with {} pages\n",

@@ -3,6 +3,7 @@
 #include <array>
 
 #include <fmt/core.h>
+#include <strake/trail.hpp>
 
 #include "dump/load.hpp"
 #include "folder/errors.hpp"
@@ -41,7 +42,8 @@ constexpr std::array kinds = {
     Kind{10, is<LimitExceeded>, "the object or name is too large"},
     Kind{11, is<StorageFull>, "the server's disk is full"},
     Kind{12, is<Corrupt>, "stored data is damaged"},
-    Kind{13, is<HistoryDiscarded>, "the id is from a history that the server does not have"},
+    Kind{13, is<HistoryDiscarded>,
+         "the id or position is from a history that the server does not have"},
     Kind{14, is<SnapshotExpired>, "the state being read is no longer kept"},
     Kind{15, is<WrongFolder>, "the folder holds no database or, to make one, is not empty"},
     Kind{16, is<FolderInUse>, "another server is using the folder"},
@@ -54,6 +56,8 @@ constexpr std::array kinds = {
     Kind{22, is<CopiedFolder>,
          "the folder is a copy, or shares a part with another; see `strake adopt`"},
     Kind{23, is<Incomplete>, "part of the work was done, or may have been, and it stands"},
+    Kind{24, is<TrailGap>,
+         "the trail lacks those entries: they have passed its limits, or are damaged"},
 };
 
 }  // namespace

@@ -19,6 +19,7 @@
 #include "cli/member_commands.hpp"
 #include "cli/revision_commands.hpp"
 #include "cli/streams.hpp"
+#include "cli/trail_commands.hpp"
 #include "cli/watch_commands.hpp"
 #include "heap/ready_memory.hpp"
 #include "net/openssl_use.hpp"
@@ -70,6 +71,9 @@ struct Arguments {
   ChangesWanted changes;
   bool in_parts = false;
   std::optional<std::uint64_t> expires_after_seconds;
+
+  HistoryArguments history;
+  CommitsArguments commits;
 
   NamedGrant grant;
   std::optional<std::string> grantee;
@@ -146,6 +150,18 @@ void add_scrub_option(CLI::App& command, Duration& period) {
       ->option_text(fmt::format("DAYS={:g}", Days(period).count()));
 }
 
+void add_trail_options(CLI::App& command, TrailOptions& trail) {
+  using std::chrono::days;
+  add_size_option(command, "--trail-limit", trail.bytes, "The most to keep of who changed what");
+  const auto set = [&trail](unsigned count) {
+    if (count > 36'500) throw Misuse("--trail-days must be from 0 to 36500");
+    trail.age = days(count);
+  };
+  command.add_option_function<unsigned>("--trail-days", set, "How long to keep that; 0 keeps none")
+      ->option_text(fmt::format("DAYS={}", std::chrono::floor<days>(trail.age).count()))
+      ->transform(in_decimal());
+}
+
 template <class Address>
 void add_port_option(CLI::App& command, const char* name, Address& address, const char* help) {
   const auto set = [&address](const std::string& given) { address = net::Address::parse(given); };
@@ -167,6 +183,7 @@ void add_serve_command(CLI::App& app, Arguments& args) {
                   "The most log to keep for an archive that is stuck");
   add_size_option(serving, "--revision-limit", options.store.revision_bytes,
                   "What revisions may keep before new ones are refused");
+  add_trail_options(serving, options.store.trail);
   add_scrub_option(serving, options.store.scrub_period);
   serving.add_option("--config", args.config, "A TOML file of these settings; flags override it")
       ->option_text("FILE")
@@ -439,6 +456,30 @@ void add_watch_commands(CLI::App& app, Arguments& args) {
   ending.callback([&] { end(args.target, args.session, args.snapshot); });
 }
 
+void add_trail_commands(CLI::App& app, Arguments& args) {
+  HistoryArguments& wanted = args.history;
+  auto& changes = client_command(app, "history", "Show who changed an object, and when", args);
+  changes.add_option("NAME", wanted.name, "The object's name")->required();
+  auto* index = changes.add_option("--index", wanted.index, "NAME is a key of this index")
+                    ->option_text("INDEX");
+  changes.add_flag("--id", wanted.by_id, "NAME is the object's id")->excludes(index);
+  changes.add_option("--before", wanted.before, "Show only earlier changes")
+      ->option_text("POSITION");
+  changes.add_option("--count", wanted.most, "Stop after this many changes")
+      ->option_text("N")
+      ->transform(in_decimal());
+  changes.add_flag("--json", wanted.as_json, "Print JSON");
+  changes.callback([&] { history(args.target, args.history); });
+
+  auto& listing = client_command(app, "commits", "Print the trail, as JSON Lines", args);
+  listing.add_option("--after", args.commits.after, "Print only later entries")
+      ->option_text("POSITION");
+  listing.add_option("--file", args.commits.files, "Print only the commits to this file")
+      ->allow_extra_args(false)
+      ->option_text("FILE");
+  listing.callback([&] { commits(args.target, args.commits); });
+}
+
 void add_check_out_commands(CLI::App& app, Arguments& args) {
   auto& parent = *app.add_subcommand("check-out", "List and break check-outs");
   parent.require_subcommand(1);
@@ -569,6 +610,7 @@ void run(int argc, char** argv) {
   add_cluster_commands(app, args);
   add_client_commands(app, args);
   add_watch_commands(app, args);
+  add_trail_commands(app, args);
   add_check_out_commands(app, args);
   add_revision_commands(app, args);
   add_backup_commands(app, args);

@@ -113,6 +113,7 @@ class Summary {
           {"revisions", fmt::format("{}, keeping {} of {}", now("/store/revisions"),
                                     size("revision_bytes"), size("revision_limit_bytes"))});
     }
+    if (now("/store/trail_bytes") > 0) rows.push_back({"trail", size("trail_bytes")});
     if (status_.contains("archive")) {
       rows.push_back({"archive", fmt::format("at commit {}, {} behind", now("/archive/commit"),
                                              size_text(now("/archive/lag_bytes")))});

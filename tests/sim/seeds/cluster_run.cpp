@@ -1,6 +1,7 @@
 #include "sim/leftovers.hpp"
 #include "sim/seeds/cluster_saboteur.hpp"
 #include "sim/seeds/run.hpp"
+#include "sim/seeds/trail_audit.hpp"
 #include "sim/seeds/vault.hpp"
 
 namespace strake::sim {
@@ -112,6 +113,8 @@ class ClusterRun {
     if (cluster_.whole()) cluster_.primary()->stop(Crash::kill);
     worker.edit();
     worker.audit(history::ids_in(crew_.history()));
+    for (std::string& text : audit_trail(database, crew_.history(), saboteur_.may_have_cut_trail()))
+      complain(std::move(text));
     if (vault_) return vault_->audit();
     if (scheduler_.dice().percent(25)) vouch_for_an_old_disk(worker);
     if (scheduler_.dice().percent(25)) force_a_member(database);

@@ -90,6 +90,7 @@ void ClusterSaboteur::inflict(ClusterFault fault) {
       });
     case ClusterFault::fill_disk:
       scheduler_.trace("{}'s disk fills", node.name);
+      may_have_cut_trail_ = true;
       node.disk().set_capacity(node.disk().used_bytes() + dice_.scale(1, 256 * limits::kib));
       return after(span, [&node] { node.disk().set_capacity(std::uint64_t{1} << 40); });
     case ClusterFault::fail_disk:
@@ -177,10 +178,13 @@ bool ClusterSaboteur::may_spoil_disk(const Node& node) {
 void ClusterSaboteur::rot(Node& node) {
   if (!may_spoil_disk(node)) return;
   node.stop(Crash::power_loss);
-  const auto names =
-      node.disk().list(dice_.pick(std::vector<std::string>{"log", "pages", "state"}));
+  auto names = node.disk().list(dice_.pick(std::vector<std::string>{"log", "pages", "state"}));
+  if (dice_.percent(80)) {  // The trail's many files would otherwise spare the pages.
+    std::erase_if(names, [](const std::string& name) { return name.starts_with("pages/trail"); });
+  }
   if (names.empty()) return;
   const std::string& name = dice_.pick(names);
+  may_have_cut_trail_ |= name.starts_with("pages/trail-");
   scheduler_.trace("{}'s {} rots", node.name, name);
   std::vector<std::byte>& bytes = node.disk().contents(name);
   for (auto left = bytes.empty() ? 0 : dice_.scale(1, 200); left > 0; --left) {

@@ -35,6 +35,7 @@ class ClusterSaboteur {
   void run();
   // Until all three are formed, a fault may leave the cluster in need of an operator.
   void help_if_growing();
+  [[nodiscard]] bool may_have_cut_trail() const { return may_have_cut_trail_; }
 
  private:
   // What is wrong with one machine.
@@ -75,6 +76,7 @@ class ClusterSaboteur {
   bool promised_ = false;         // That any one machine may be lost.
   const Node* rotten_ = nullptr;  // Its pages may be damaged, though it has caught up.
   unsigned unmended_ = 0;
+  bool may_have_cut_trail_ = false;
 };
 
 }  // namespace strake::sim

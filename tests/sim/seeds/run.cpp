@@ -3,6 +3,7 @@
 #include "history/succession.hpp"
 #include "sim/leftovers.hpp"
 #include "sim/seeds/saboteur.hpp"
+#include "sim/seeds/trail_audit.hpp"
 #include "sim/seeds/vault.hpp"
 
 namespace strake::sim {
@@ -85,6 +86,8 @@ class Run {
     }
     worker.edit();
     worker.audit(history::ids_in(crew_.history()));
+    for (std::string& text : audit_trail(database, crew_.history(), saboteur_.may_have_cut_trail()))
+      complain(std::move(text));
     if (vault_) {
       vault_->audit();
       vault_.reset();

@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include <fmt/core.h>
-#include <strake/errors.hpp>
+#include <strake/trail.hpp>
 
 #include "api/c/arguments.hpp"
 
@@ -19,6 +19,7 @@ struct Failure {
   std::array<char, 2048> message{};
   std::array<char, 512> holder{};
   strake_txn_id txn_id{};
+  std::array<char, 64> position{};
 };
 
 thread_local Failure last_failure;
@@ -43,6 +44,7 @@ bool describe_as(strake_code code, const Error& error, Failure& failure) {
   if constexpr (requires { exact->object(); }) failure.object = exact->object();
   if constexpr (requires { exact->holder(); }) copy_text(exact->holder(), failure.holder);
   if constexpr (requires { exact->id(); }) failure.txn_id = to_c(exact->id());
+  if constexpr (requires { exact->next(); }) copy_text(exact->next().to_string(), failure.position);
   return true;
 }
 
@@ -62,6 +64,7 @@ Failure failure_of(const Error& error) {
                 describe_as<Corrupt>(STRAKE_CORRUPT, error, failure) ||
                 describe_as<Denied>(STRAKE_DENIED, error, failure) ||
                 describe_as<HistoryDiscarded>(STRAKE_HISTORY_DISCARDED, error, failure) ||
+                describe_as<TrailGap>(STRAKE_TRAIL_GAP, error, failure) ||
                 describe_as<Misuse>(STRAKE_MISUSE, error, failure);
   return failure;
 }
@@ -131,6 +134,7 @@ const strake_error* strake_last_error() {
            .message = failure.message.data(),
            .object = static_cast<strake_object_id>(failure.object),
            .holder = failure.holder.data(),
-           .txn_id = failure.txn_id.text};
+           .txn_id = failure.txn_id.text,
+           .position = failure.position.data()};
   return &error;
 }

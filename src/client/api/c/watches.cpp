@@ -11,6 +11,7 @@ struct strake_watch : Holder<Watch> {
   News last;
   std::vector<strake_change> changes;
   std::vector<const strake_change*> pointers;
+  std::string position;
   strake_news news{};
   bool dropped_news = false;  // For lack of memory.
 };
@@ -22,6 +23,7 @@ strake_code strake_begin_watch(strake_db* db, const strake_watch_options* option
     strake_db& source = call.use(db);
     WatchOptions chosen;
     if (given.within_us != 0) chosen.within = to_milliseconds(given.within_us / 1000);
+    chosen.after = TrailPosition::parse(or_empty(given.after));
     Watch begun = source.value.watch(to_ids<ObjectId>(given.objects, given.object_count),
                                      to_ids<FileId>(given.files, given.file_count), chosen);
     return open_handle(std::make_unique<strake_watch>(std::move(begun)), &source);
@@ -44,8 +46,10 @@ strake_code strake_watch_next(strake_watch* watch, uint64_t wait_ms, const strak
                               author.label.c_str(), author.own ? 1 : 0});
     }
     for (const strake_change& change : open.changes) open.pointers.push_back(&change);
+    open.position = next.position.to_string();
     open.dropped_news = false;
-    open.news = {next.reread ? 1 : 0, open.pointers.size(), open.pointers.data()};
+    open.news = {next.reread ? 1 : 0, open.pointers.size(), open.pointers.data(),
+                 open.position.c_str()};
     return &open.news;
   });
 }

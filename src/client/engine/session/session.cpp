@@ -55,6 +55,8 @@ struct ExpectedReply {
   Reply operator()(const ChangeGrants& /*request*/) const { return GrantsChanged{}; }
   Reply operator()(const ListGrants& /*request*/) const { return Grants{}; }
   Reply operator()(const AskOwners& /*request*/) const { return Owners{}; }
+  Reply operator()(const ListCommits& /*request*/) const { return trail::Listing{}; }
+  Reply operator()(const ListChanges& /*request*/) const { return trail::Listing{}; }
   Reply operator()(const auto& /*request*/) const { return Done{}; }
 };
 

@@ -255,10 +255,11 @@ Admission CheckOuts::admit(Transaction& transaction,
   Transaction::CheckOuts& own = *transaction.check_outs;
   own.marked = leaves_a_mark(change, transaction.session);
   std::vector<Redo> parts{redo_for(change, own.marked, own.after)};
-  Admission admission = store_.admit(parts);
+  const Purpose purpose{.note_bytes = transaction.note.size()};
+  Admission admission = store_.admit(parts, purpose);
   if (admission == Admission::disk_full && std::exchange(own.marked, false)) {
     parts = {redo_for(change, own.marked, own.after)};  // A mere erase goes on.
-    admission = store_.admit(parts);
+    admission = store_.admit(parts, purpose);
   }
   if (admission == Admission::granted) transaction.parts = std::move(parts);
   return admission;

@@ -7,6 +7,7 @@
 #include "base/codec.hpp"
 #include "base/probe.hpp"
 #include "core/commit/add_check.hpp"
+#include "core/commit/note.hpp"
 #include "core/commit/refusal.hpp"
 #include "core/rights/large_object_check.hpp"
 #include "model/revision.hpp"
@@ -87,6 +88,7 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   transaction.commit_request = request;
   transaction.commit_id = {store_.history(), store_.epochs().back().id, transaction.session,
                            commit.sequence};
+  transaction.note = encoded_note(transaction, commit);
   if (commit.check_outs) {
     if (commit.check_outs->change) transaction.pages.push_back(check_out_page);
     transaction.pending.weight += encoded_size(*commit.check_outs);
@@ -213,8 +215,9 @@ Ruling Committer::admit(Transaction& transaction) {
     return std::move(*ruling);
   if (is_behind_a_measurement(transaction)) return Admission::page_awaited;
   const bool drops = transaction.check_outs && !transaction.check_outs->terms.dropped_files.empty();
-  admission = store_.admit(transaction.parts,
-                           {.provisional = is_batch_of_upload(transaction), .drops_file = drops});
+  admission = store_.admit(transaction.parts, {.provisional = is_batch_of_upload(transaction),
+                                               .drops_file = drops,
+                                               .note_bytes = transaction.note.size()});
   if (admission != Admission::page_awaited) return admission;
   for (const Redo& part : transaction.parts) {
     for (const PageId page : store_.unmeasured(part)) measured_for_[page] = transaction.id();
@@ -292,9 +295,9 @@ void Committer::append(Transaction& transaction, std::size_t index) {
   const Redo& part = transaction.parts[index];
   const bool last = index + 1 == transaction.parts.size();
   if (last) publisher_.notifier().expect(++last_commit_, transaction.session, transaction.parts);
-  const LogPosition position = last
-                                   ? store_.append_commit(transaction.commit_id, last_commit_, part)
-                                   : store_.append_part(transaction.commit_id, part);
+  const LogPosition position = last ? store_.append_commit(transaction.commit_id, last_commit_,
+                                                           part, std::move(transaction.note))
+                                    : store_.append_part(transaction.commit_id, part);
   deferred_.on_appended(position);
   if (last) {
     transactions_.locks().release_reads(transaction);

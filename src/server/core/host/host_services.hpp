@@ -59,7 +59,7 @@ class HostServices {
   [[nodiscard]] virtual protocol::Credentials credentials(
       const std::optional<Accounts>& accounts) = 0;
   // Waits until the change is durable, and then for `lease`. Gives GrantsChanged or a Failure.
-  [[nodiscard]] virtual protocol::Reply change_grants(const GrantChange& change,
+  [[nodiscard]] virtual protocol::Reply change_grants(const NotedGrantChange& change,
                                                       Duration lease) = 0;
   [[nodiscard]] virtual std::chrono::system_clock::time_point time_of_day() const = 0;
   // A backup is about to take its snapshot.

@@ -33,6 +33,10 @@ void answer(const Exchange& exchange, protocol::ListCheckOuts list);
 // watches.cpp
 void answer(const Exchange& exchange, protocol::TakeWatch& take);
 
+// trail.cpp
+void answer(const Exchange& exchange, protocol::ListCommits& list);
+void answer(const Exchange& exchange, const protocol::ListChanges& list);
+
 // sessions.cpp
 void answer(const Exchange& exchange, protocol::Ping ping);
 void answer(const Exchange& exchange, protocol::Identify identify);

@@ -20,24 +20,26 @@ std::vector<PageRun> written_without_owner(const Store& store, std::span<const E
   return runs;
 }
 
-coherence::ReplyMaker reply_maker(const Parts& core, const protocol::ChangeGrants& request) {
+coherence::ReplyMaker reply_maker(const Exchange& exchange, const protocol::ChangeGrants& request) {
+  const NotedGrantChange noted{request.change,
+                               {exchange.session.peer.account, exchange.session.label}};
   // A client reads its retained pages without asking, until its read lease ends.
   const Duration lease =
-      narrows(request.change) ? core.settings.read_lease_with_margin() : Duration();
-  return [request, lease](Store& /*unused*/, HostServices* host_services) -> protocol::Reply {
+      narrows(request.change) ? exchange.core.settings.read_lease_with_margin() : Duration();
+  return [noted, lease](Store& /*unused*/, HostServices* host_services) -> protocol::Reply {
     if (host_services == nullptr) return Failure{Cause::misuse, "this server keeps no accounts"};
-    return host_services->change_grants(request.change, lease);
+    return host_services->change_grants(noted, lease);
   };
 }
 
-coherence::ReplyMaker reply_maker(const Parts& /*core*/, protocol::ListGrants /*list*/) {
+coherence::ReplyMaker reply_maker(const Exchange& /*exchange*/, protocol::ListGrants /*list*/) {
   return [](Store& store, HostServices* /*unused*/) {
     return store.accounts().value_or(Accounts()).grants;
   };
 }
 
-coherence::ReplyMaker reply_maker(const Parts& core, protocol::AskOwners ask) {
-  return [ask, extents = core.space.all()](Store& store, HostServices* /*unused*/) {
+coherence::ReplyMaker reply_maker(const Exchange& exchange, protocol::AskOwners ask) {
+  return [ask, extents = exchange.core.space.all()](Store& store, HostServices* /*unused*/) {
     if (ask.known) return protocol::Owners{.known = store.owners().changes_after(0).extents};
     return protocol::Owners{.unknown = written_without_owner(store, extents)};
   };
@@ -47,7 +49,7 @@ coherence::ReplyMaker reply_maker(const Parts& core, protocol::AskOwners ask) {
 
 void answer(const Exchange& exchange, const protocol::RightsRequest& request) {
   if (!exchange.is_administrator()) return exchange.reply(only_administrators());
-  const auto make = [&](const auto& known) { return reply_maker(exchange.core, known); };
+  const auto make = [&](const auto& known) { return reply_maker(exchange, known); };
   exchange.core.sessions.reply_to_inquiry(exchange.requester, std::visit(make, request));
 }
 

@@ -88,7 +88,8 @@ Ruling RevisionRules::rule_on(Transaction& transaction, const Peer& peer, Commit
   for (const Transaction* other : partly_logged.first(drops ? 0 : partly_logged.size())) {
     for (const Redo& part : other->parts) overtaken.push_back(&part);
   }
-  const Admission admission = store_.admit(parts, Purpose{}, overtaken);
+  const Admission admission =
+      store_.admit(parts, {.note_bytes = transaction.note.size()}, overtaken);
   if (admission != Admission::granted) return admission;
   transaction.parts = std::move(parts);
   last_order_ = commit;

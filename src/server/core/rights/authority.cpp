@@ -28,7 +28,8 @@ std::vector<std::string> Authority::take(const AccountRecord& record) {
     return {revoked->name};
   }
   std::vector<std::string> narrowed;
-  if (!std::holds_alternative<GrantChange>(record.change) && !replaces_all(record)) return narrowed;
+  if (!std::holds_alternative<NotedGrantChange>(record.change) && !replaces_all(record))
+    return narrowed;
   std::erase_if(in_use_, [](const auto& entry) { return entry.second.expired(); });
   for (const auto& [account, known] : in_use_) {
     const std::shared_ptr<Access> access = known.lock();

@@ -91,14 +91,11 @@ class RequestScreen {
     return std::nullopt;
   }
 
-  Denial operator()(const protocol::TakeWatch& take) const {
-    for (const FileId file : take.files) {
-      if (auto denied = need(Right::read, file)) return denied;
-    }
-    for (const auto& [page, objects] : take.objects) {
-      if (auto denied = need(Right::read, page)) return denied;
-    }
-    return std::nullopt;
+  Denial operator()(const protocol::TakeWatch& take) const { return need_to_read_all(take); }
+  // The answer also leaves out what the account may not read.
+  Denial operator()(const protocol::ListCommits& list) const { return need_to_read_all(list); }
+  Denial operator()(const protocol::ListChanges& list) const {
+    return need(Right::read, page_of(list.object));
   }
 
   Denial operator()(const protocol::RevisionRequest& request) const {
@@ -120,6 +117,17 @@ class RequestScreen {
   template <class Subject>
   [[nodiscard]] Denial need(Right right, Subject subject) const {
     return rights_.allow(right, subject) ? std::nullopt : Denial(rights_.denial(right, subject));
+  }
+
+  template <class Request>
+  [[nodiscard]] Denial need_to_read_all(const Request& request) const {
+    for (const FileId file : request.files) {
+      if (auto denied = need(Right::read, file)) return denied;
+    }
+    for (const auto& [page, objects] : request.objects) {
+      if (auto denied = need(Right::read, page)) return denied;
+    }
+    return std::nullopt;
   }
 
   [[nodiscard]] Denial abort_if(Transaction* transaction, Denial denial) const {

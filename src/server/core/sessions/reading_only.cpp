@@ -1,12 +1,15 @@
 #include "core/sessions/reading_only.hpp"
 
+#include <boost/mp11/algorithm.hpp>
+
 namespace strake::core {
 namespace {
 
 using AlwaysForReaders =
     boost::mp11::mp_list<std::monostate, protocol::Fetch, protocol::ListPages, protocol::Ping,
                          protocol::AskStatus, protocol::AskInventory, protocol::AskAside,
-                         protocol::RevisionRequest, protocol::UnknownRequest>;
+                         protocol::RevisionRequest, protocol::ListCommits, protocol::ListChanges,
+                         protocol::UnknownRequest>;
 
 }  // namespace
 

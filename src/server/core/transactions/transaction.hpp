@@ -150,6 +150,7 @@ struct Transaction : Locker {
   SmallVector<PageId, 16> pages;  // That its redo changes.
   std::size_t redo_bytes = 0;
   TransactionId commit_id;
+  Buffer note;  // For the trail.
   MessageNumber commit_request = 0;
   PageChecks page_checks;
   struct CheckOuts {

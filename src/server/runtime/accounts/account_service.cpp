@@ -31,7 +31,7 @@ AccountService::AccountService(const Folder& folder, const Store& store, Account
       imported_(store.accounts().has_value()),
       thread_(net::start_thread("strake-accounts",
                                 [this, &alarm] { alarm.guard([this] { run(); }); })) {
-  server_health_.set_grant_changer([this](const GrantChange& change) {
+  server_health_.set_grant_changer([this](const NotedGrantChange& change) {
     const auto promise = std::make_shared<std::promise<protocol::Reply>>();
     auto outcome = promise->get_future();
     add_job([this, change, promise] { promise->set_value(carry_out(change)); });
@@ -108,10 +108,14 @@ CommandReply AccountService::carry_out(const AccountRequest& request) {
   return answer;
 }
 
-protocol::Reply AccountService::carry_out(const GrantChange& change) {
+protocol::Reply AccountService::carry_out(NotedGrantChange noted) {
+  const Grant* grant = grant_in(noted.change);
+  if (grant != nullptr) host_.names().read_ahead(/*eager=*/true);
+  noted.note.event =
+      describe(noted.change, grant != nullptr ? host_.names().describe(grant->resource) : "");
   std::optional<AccountRecord> record;
   try {
-    record = record_for(change, active_accounts_.accounts());
+    record = record_for(noted, active_accounts_.accounts());
   } catch (const NotFound& error) {
     return protocol::Failure{protocol::Cause::not_found, error.what()};
   } catch (const AlreadyExists& error) {
@@ -121,9 +125,7 @@ protocol::Reply AccountService::carry_out(const GrantChange& change) {
   }
   if (record) {
     if (!import_accounts() || !log(*record)) return no_room_for_accounts();
-    const Grant* grant = grant_in(change);
-    spdlog::info("{}",
-                 describe(change, grant != nullptr ? host_.names().describe(grant->resource) : ""));
+    spdlog::info("{}", noted.note.event);
   }
   return protocol::GrantsChanged{record.has_value(),
                                  archive_.await_archive(active_accounts_.accounts().revision)};

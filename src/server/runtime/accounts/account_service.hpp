@@ -39,7 +39,7 @@ class AccountService {
   void run();
   [[nodiscard]] std::optional<Job> next_job();
   [[nodiscard]] CommandReply carry_out(const AccountRequest& request);
-  [[nodiscard]] protocol::Reply carry_out(const GrantChange& change);
+  [[nodiscard]] protocol::Reply carry_out(NotedGrantChange noted);
   // Both say whether the disk had room, and throw Stopped.
   bool import_accounts();
   [[nodiscard]] bool log(const AccountRecord& record);

@@ -89,7 +89,7 @@ void ServerHealth::set_grant_changer(GrantChanger changer) {
   grant_changer_ = std::move(changer);
 }
 
-protocol::Reply ServerHealth::change_grants(const GrantChange& change, Duration lease) try {
+protocol::Reply ServerHealth::change_grants(const NotedGrantChange& change, Duration lease) try {
   std::future<protocol::Reply> outcome;
   if (const MutexLock lock(mutex_); grant_changer_) outcome = grant_changer_(change);
   if (!outcome.valid()) throw std::future_error(std::future_errc::no_state);

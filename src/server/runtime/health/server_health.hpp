@@ -29,9 +29,10 @@ class ServerHealth final : public core::HostServices {
   void set_client_reporter(std::function<void(core::HostReport&)> reporter);
 
   // While it is set, this passes on each change to the grants. It must not wait.
-  using GrantChanger = std::function<std::future<protocol::Reply>(const GrantChange&)>;
+  using GrantChanger = std::function<std::future<protocol::Reply>(const NotedGrantChange&)>;
   void set_grant_changer(GrantChanger changer);
-  [[nodiscard]] protocol::Reply change_grants(const GrantChange& change, Duration lease) override;
+  [[nodiscard]] protocol::Reply change_grants(const NotedGrantChange& change,
+                                              Duration lease) override;
 
   void on_flush(Duration took);
 

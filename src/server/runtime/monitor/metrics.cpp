@@ -57,6 +57,8 @@ constexpr auto metrics = std::to_array<Metric>({
     {"revision_bytes", "/store/revision_bytes", "Old pages kept for revisions."},
     {"revision_limit_bytes", "/store/revision_limit_bytes",
      "Their limit, or what the disk allows."},
+    {"trail_bytes", "/store/trail_bytes", "The trail of who changed what, with its indexes."},
+    {"trail_damaged", "/store/trail_damaged", "1 if a reader has met a gap in the trail."},
     {"cleaner_lag_bytes", "/store/cleaner_lag_bytes", "Redo not yet folded into pages."},
     {"cleaner_lag_limit_bytes", "/store/cleaner_lag_limit_bytes", "The lag at which commits wait."},
     {"archive_commit", "/archive/commit", "The newest commit in the archive."},

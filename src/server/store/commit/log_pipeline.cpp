@@ -269,7 +269,7 @@ std::optional<Forced> LogPipeline::index(std::uint64_t through) {
     if (origin == Origin::another || origin == Origin::opening) {
       apply_anothers(group);
     } else {
-      if (origin == Origin::appends) indexed_ += group.records.size();
+      if (origin == Origin::appends) indexed_ += std::ranges::count(group.records, false, is_note);
       parts_.contents.apply(group, true);
       take_leading_parts(group, leading_parts);
     }

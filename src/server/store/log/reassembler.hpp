@@ -19,18 +19,20 @@ struct Reassembled {
   TransactionId id;
   CommitNumber number = 0;
   SmallVector<Part, 1> parts;
+  Buffer note;  // Empty in the log of an earlier format.
 };
 
 // Puts transactions together for a reader of the log, who meets their parts among other records.
 class Reassembler {
  public:
-  // Takes the group's redo, and calls `visit` with each Reassembled, ExtentRecord and EpochRecord.
-  // Each PartRecord is left with the redo that is kept here. Returns how many bytes of that it has
-  // copied out of the group.
+  // Takes the group's redo, and calls `visit` with each Reassembled, ExtentRecord, EpochRecord and
+  // AccountRecord. Each PartRecord is left with the redo that is kept here. Returns how many bytes
+  // of that it has copied out of the group.
   template <class Visit>
   std::uint64_t read(Group& group, Visit visit) {
     std::uint64_t copied = 0;
     std::uint64_t end = group_header + encoded_size(std::vector<LogRecord>());
+    Buffer note;
     for (LogRecord& record : group.records) {
       end += encoded_size(record);
       const auto take = [&](Redo& redo) {  // It is the last field of its record.
@@ -54,7 +56,12 @@ class Reassembler {
         if (auto found = unfinished_.extract(last->id))
           whole.parts = std::move(found.mapped().parts);
         whole.parts.push_back(take(last->redo));
+        whole.note = std::exchange(note, {});
         visit(whole);
+      } else if (auto* noted = std::get_if<NoteRecord>(&record)) {
+        note = std::move(noted->note);
+      } else if (const auto* change = std::get_if<SharedAccountRecord>(&record)) {
+        visit(**change);
       } else if (const auto* extent = std::get_if<ExtentRecord>(&record)) {
         visit(*extent);
       } else if (const auto* epoch = std::get_if<EpochRecord>(&record)) {

@@ -58,8 +58,18 @@ class SharedAccountRecord {
   std::shared_ptr<const AccountRecord> record_;
 };
 
+// Says who made the commit that comes next, which is in the same group. It counts as part of that
+// record's append.
+struct NoteRecord {
+  Buffer note;  // A trail::Note.
+};
+
 using LogRecord = std::variant<PartRecord, CommitRecord, ExtentRecord, EpochRecord, TermRecord,
-                               SharedAccountRecord>;
+                               SharedAccountRecord, NoteRecord>;
+
+[[nodiscard]] inline bool is_note(const LogRecord& record) {
+  return std::holds_alternative<NoteRecord>(record);
+}
 
 // Records that were forced together.
 struct Group {

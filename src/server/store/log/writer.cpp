@@ -14,7 +14,14 @@ std::size_t redo_size(const LogRecord& record) {
   return 0;
 }
 
-std::size_t memory_of(const LogRecord& record) { return sizeof record + redo_size(record); }
+std::size_t note_size(const LogRecord& record) {
+  const auto* noted = std::get_if<NoteRecord>(&record);
+  return noted != nullptr ? noted->note.size() : 0;
+}
+
+std::size_t memory_of(const LogRecord& record) {
+  return is_note(record) ? encoded_size(record) : sizeof record + redo_size(record);
+}
 
 std::uint64_t group_size(std::uint64_t records_size) {
   return round_up(group_header + records_size) + block_size;
@@ -26,6 +33,11 @@ std::uint64_t LogWriter::room_for(std::size_t redo_size) {
   // A commit has the most besides its redo.
   static const std::size_t overhead = encoded_size(std::vector<LogRecord>{CommitRecord{}});
   return group_size(overhead + redo_size);
+}
+
+std::uint64_t LogWriter::room_for_commit(std::size_t redo_size, std::size_t note_size) {
+  static const std::size_t overhead = encoded_size(LogRecord(NoteRecord{}));
+  return room_for(redo_size + (note_size > 0 ? overhead + note_size : 0));
 }
 
 std::uint64_t LogWriter::room_for(const AccountRecord& record) {
@@ -41,9 +53,10 @@ LogWriter::LogWriter(const Segments& segments, const Identity& identity, std::ui
       chain_(end.chain),
       memory_(memory) {}
 
-LogPosition LogWriter::append(LogRecord record) {
-  if (redo_size(record) == 0) reserve(room_for(0));
+LogPosition LogWriter::append(LogRecord record, Buffer note) {
+  if (redo_size(record) == 0) reserve(room_for_commit(0, note.size()));
   const MutexLock lock(mutex_);
+  if (note.size() > 0) queued_bytes_ += memory_of(queue_.emplace_back(NoteRecord{std::move(note)}));
   queued_bytes_ += memory_of(record);
   queue_.push_back(std::move(record));
   return ++appended_;
@@ -56,7 +69,9 @@ std::vector<LogRecord> LogWriter::take() {
   records.reserve(queue_.size());
   std::uint64_t size = 0;
   for (; !queue_.empty(); queue_.pop_front()) {
-    if (size > 0 && size + memory_of(queue_.front()) > limit) break;
+    const bool may_stop = size > 0 && !is_note(records.back());
+    const std::size_t next = is_note(queue_.front()) ? memory_of(queue_[1]) : 0;
+    if (may_stop && size + memory_of(queue_.front()) + next > limit) break;
     size += memory_of(queue_.front());
     records.push_back(std::move(queue_.front()));
   }
@@ -89,7 +104,10 @@ void LogWriter::force(const Group& group) {
   forced_ = group.end.address;
 
   std::uint64_t room = 0;
-  for (const LogRecord& record : group.records) room += room_for(redo_size(record));
+  for (std::size_t noted = 0; const LogRecord& record : group.records) {
+    if (!is_note(record)) room += room_for_commit(redo_size(record), noted);
+    noted = note_size(record);
+  }
   check(group.records.empty() || group.bytes.size() <= room,
         "a group fits the room that was reserved");
   check(reserved_.fetch_sub(room) >= room, "every record was admitted");

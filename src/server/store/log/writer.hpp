@@ -18,11 +18,12 @@ class LogWriter {
 
   // The most log that a record with `redo_size` bytes of redo can take.
   [[nodiscard]] static std::uint64_t room_for(std::size_t redo_size);
+  [[nodiscard]] static std::uint64_t room_for_commit(std::size_t redo_size, std::size_t note_size);
   [[nodiscard]] static std::uint64_t room_for(const AccountRecord& record);
 
   // Room for redo or accounts is reserved ahead; any other record reserves its own when appended.
   void reserve(std::uint64_t room) { reserved_ += room; }
-  LogPosition append(LogRecord record);
+  LogPosition append(LogRecord record, Buffer note = {});
 
   // Takes a group's worth of records from the queue, and at least one if there is any.
   [[nodiscard]] std::vector<LogRecord> take();

@@ -67,12 +67,15 @@ bool Maintenance::step() {
   // This reads every slab, so it may meet a slow sector, and must not count as work on space.
   const bool warmed = warming_.take([&] { return cleaner_.warm(); }) == Progress::some;
   const bool eager = space_.wants_room();
+  const bool indexed = !eager && !soon_short() && indexing_trail_.take([&] {
+    return contents_.trail.index_some();
+  }) == Progress::some;
   const bool alone = ++stepping_ == 1;
   // A refusal needs only a survey, so it must not wait for a read that may have met a slow sector.
   if (eager && !alone && others_only_read()) survey();
   const bool progressed = (alone || !eager) && do_jobs(eager);
   --stepping_;
-  return progressed || warmed;
+  return progressed || warmed || indexed;
 }
 
 bool Maintenance::step_without_pages() {
@@ -129,6 +132,8 @@ bool Maintenance::do_jobs(bool eager) {
   resize_files(eager, tally);
   const bool folded = write_pages(eager, tally);
   if (eager && !folded) make_room(tally);
+  tally.note(checkpointing_.take([&] { return contents_.trail.trim(); }));
+  tally.note(checkpointing_.take([&] { return contents_.trail.save_if_due(); }));
   const bool drained = pacer_.quiet() && !tally.progressed;
   tally.note(checkpointing_.take([&] { return checkpoint(eager || drained); }));
   // The room that a snapshot gives up comes back only as its slabs are compacted.
@@ -414,6 +419,7 @@ void Maintenance::store_all(const ReplayPoint& end) {
   checkpointing_.take([&] {
     while (cleaner_.fold(options_.batch_bytes) == Progress::some) {
     }
+    contents_.trail.save();
     const ReplayPoint unarchived = tail_.releasable(end, /*scarce=*/false);
     if (contents_.backlog.cleaned().commit != end.commit ||
         !checkpoints_.write(end, log_, options_.receipts_per_file)) {
@@ -521,6 +527,7 @@ Progress Maintenance::checkpoint(bool eager) {
     return Progress::none;
   checkpointed_ = now;
   copy_check_outs();
+  contents_.trail.save();  // If the disk is too full for that, commits matter more.
   const auto write = [&] { return checkpoints_.write(replay, log_, options_.receipts_per_file); };
   bool written = write();
   while (!written && frees_space && space_.state_unreserved() && lend_log_to(state_folder))

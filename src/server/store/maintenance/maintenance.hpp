@@ -139,6 +139,7 @@ class Maintenance {
   Turn warming_;
   Turn scrubbing_;
   Turn sharing_memory_;
+  Turn indexing_trail_;
 };
 
 }  // namespace strake::storage

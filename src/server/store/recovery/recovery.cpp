@@ -26,11 +26,19 @@ CommitNumber load_checkpoint(Disk& disk, Checkpoints& checkpoints, bool member) 
   }
 }
 
+// The trail's position at the checkpoint's replay point.
+trail::Mark replay_mark(const Root& root, const AccountHistory& history) {
+  const std::optional<Accounts> accounts = history.at(std::numeric_limits<CommitNumber>::max());
+  const bool follows = accounts && accounts->after == root.replay.commit && accounts->revision > 1;
+  return {root.replay.commit, follows ? accounts->revision : 0};
+}
+
 // Changes nothing. It applies as much as fits in `room`.
 Replayed replay(Disk& disk, Root root, const Segments& segments, LogReader& reader,
                 Checkpoints& checkpoints, Contents& contents, std::uint64_t room,
                 std::optional<AsMember> member) {
   const CommitNumber traced = load_checkpoint(disk, checkpoints, member.has_value());
+  contents.trail.open(root.identity.history, replay_mark(root, contents.ledger.accounts()));
   Replayed found{root.replay.resume, root.replay.resume};
   CommitNumber last = contents.last_commit();
   std::uint64_t durable =

@@ -59,6 +59,7 @@ bool LiveCopy::spoilt() const {
 
 void LiveCopy::plan_round() {
   const std::size_t slabs = plan_slabs();
+  plan_trail();
   const auto before = std::exchange(slabs_in_round_, slabs);
   if (slabs == 0 || (before && slabs > *before / 4 * 3)) plan_last_round();
 }
@@ -77,11 +78,24 @@ std::size_t LiveCopy::plan_slabs() {
   return stretches_.size() - 1;
 }
 
+// A volume only grows. The receiver makes its own indexes.
+void LiveCopy::plan_trail() {
+  for (const trail::Volume& volume : parts_.contents.trail.shelf().volumes) {
+    if (volume.name.number == 0) continue;
+    const std::string name = volume.name.text();
+    const std::uint64_t size = std::uint64_t{volume.saved} * block_size;
+    const auto copied = trail_copied_.find(name);
+    if (copied == trail_copied_.end() || copied->second < size)
+      stretches_.push_back({name, size, copied != trail_copied_.end() ? copied->second : 0, size});
+  }
+}
+
 void LiveCopy::plan_last_round() {
   phase_ = Phase::last_round;
   pause_ = parts_.maintenance.holds().pause_checkpoints();
   root_ = parts_.checkpoints.root();
   plan_slabs();  // After the root is read, so that it covers every image that this names.
+  plan_trail();
 
   Disk& disk = parts_.disk;
   const std::uint64_t journal = root_.journal_bytes;
@@ -123,10 +137,11 @@ std::optional<StorePiece> LiveCopy::read_piece() {
       return std::nullopt;
     }
     piece.bytes = read_or_zero(*file, stretch.from, size, [&] {
-      return stretch.file == PageFile::name && parts_.contents.file.disk_works();
+      return stretch.file.starts_with(PageFile::folder) && parts_.contents.file.disk_works();
     });
   }
   stretch.from += size;
+  if (stretch.file.starts_with(trail::trail_prefix)) trail_copied_[stretch.file] = stretch.from;
   if (stretch.from == stretch.to) {
     if (stretch.last_write) {
       copied_[static_cast<Slabs::Index>(piece.offset / parts_.identity.slab_bytes)] =

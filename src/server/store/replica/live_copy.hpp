@@ -8,7 +8,7 @@ namespace strake::storage {
 
 // Reads a store's files while they change.
 //
-// 1. It goes over the page file in rounds, each of the slabs written since they were last read.
+// 1. It goes over the page file and the trail in rounds, each of what was written since the last.
 //    That holds nothing back, however long it takes.
 // 2. Once the rounds stop getting shorter, it asks checkpoints to pause. The last round adds the
 //    checkpoint's own files.
@@ -40,6 +40,7 @@ class LiveCopy final : public CopySource {
   void plan_round();
   // Says how many there are.
   std::size_t plan_slabs();
+  void plan_trail();
   void plan_last_round();
   void plan_log();
   [[nodiscard]] bool spoilt() const;
@@ -52,6 +53,7 @@ class LiveCopy final : public CopySource {
   Phase phase_ = Phase::rounds;
   std::deque<Stretch> stretches_;
   std::map<Slabs::Index, std::uint64_t> copied_;  // The last write that each copied slab had had.
+  std::map<std::string, std::uint64_t> trail_copied_;  // The bytes of each volume.
   std::optional<std::size_t> slabs_in_round_;
   std::shared_ptr<void> pause_;
   bool pause_for_log_ = false;

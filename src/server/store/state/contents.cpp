@@ -22,6 +22,7 @@ Contents::Contents(Disk& disk, const Root& root, const Segments& segments,
       builder(index, file, second_copy, kept_log,
               [this](PageId page) { return ledger.file_of(page); }),
       ledger(disk, root.identity.salt),
+      trail(disk, options.trail),
       backlog(root.replay, reclaimer),
       recent_redo(options.memory_bytes),
       page_limit(index, builder, options.importing),
@@ -39,7 +40,9 @@ void Contents::apply(Group& group, bool serving, bool admitted) {
   Backlog::Entry entry;
   const std::uint64_t copied = reassembler_.read(group, [&]<class Item>(const Item& item) {
     if constexpr (std::is_same_v<Item, Reassembled>) {
-      commit(item, entry, serving, admitted);
+      commit(item, group.time, entry, serving, admitted);
+    } else if constexpr (std::is_same_v<Item, AccountRecord>) {
+      trail.add(item);
     } else {
       ledger.add(item);
     }
@@ -59,9 +62,9 @@ void Contents::apply(Group& group, bool serving, bool admitted) {
   unfinished_bytes_ = unfinished;
 }
 
-void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serving,
-                      bool admitted) {
-  const auto& [id, number, parts] = whole;
+void Contents::commit(const Reassembled& whole, trail::WallTime time, Backlog::Entry& entry,
+                      bool serving, bool admitted) {
+  const auto& [id, number, parts, note] = whole;
   // Replay may begin before commits that the checkpoint holds, for a later one's first part. A
   // standby whose log was damaged there is sent those commits again.
   if ((!serving || !admitted) && number <= last_commit_) return;
@@ -96,6 +99,7 @@ void Contents::commit(const Reassembled& whole, Backlog::Entry& entry, bool serv
     entry.weight += overhead;
     if (large) entry.large_weight += LogWriter::room_for(part.size()) + overhead;
   }
+  trail.add(number, time, note.bytes(), {redos.data(), redos.size()}, ledger.owners());
   ledger.add(Receipt{{id.epoch, id.session}, id.sequence, number});
 }
 

@@ -7,6 +7,7 @@
 #include "store/state/ledger.hpp"
 #include "store/state/recent_redo.hpp"
 #include "store/state/root.hpp"
+#include "store/trail/trail.hpp"
 
 namespace strake::storage {
 
@@ -48,6 +49,7 @@ class Contents {
   PageIndex index;
   PageBuilder builder;
   Ledger ledger;
+  trail::Trail trail;
   Backlog backlog;
   RecentRedo recent_redo;
   PageLimit page_limit;
@@ -61,7 +63,8 @@ class Contents {
   [[nodiscard]] const std::optional<Snapshot>& published() const STRAKE_UNCHECKED {
     return newest_;
   }
-  void commit(const Reassembled& whole, Backlog::Entry& entry, bool serving, bool admitted);
+  void commit(const Reassembled& whole, trail::WallTime time, Backlog::Entry& entry, bool serving,
+              bool admitted);
 
   const std::uint64_t small_commit_bytes_;
   Reassembler reassembler_;

@@ -1,0 +1,133 @@
+#include "store/trail/indexing.hpp"
+
+#include <boost/sort/spreadsort/integer_sort.hpp>
+
+namespace strake::trail {
+namespace {
+
+constexpr std::size_t postings_per_merging_step = 1 << 18;
+
+std::uint64_t page_and_stretch(const Posting& posting) {
+  return std::uint64_t{posting.page} << 32 | posting.stretch;
+}
+
+// A busy object thus takes one posting for each stretch, however many of its entries name it.
+void add_joined(std::span<Posting> postings, IndexWriter& writer) {
+  boost::sort::spreadsort::integer_sort(
+      postings.begin(), postings.end(),
+      [](const Posting& posting, unsigned bits) { return page_and_stretch(posting) >> bits; },
+      [](const Posting& one, const Posting& other) {
+        return page_and_stretch(one) < page_and_stretch(other);
+      });
+  while (!postings.empty()) {
+    const std::uint64_t key = page_and_stretch(postings.front());
+    const auto end = std::ranges::find_if(
+        postings, [&](const Posting& posting) { return page_and_stretch(posting) != key; });
+    const std::span alike(postings.begin(), end);
+    if (alike.size() > 1) std::ranges::sort(alike, {}, &Posting::first);
+    Posting joined = alike.front();
+    for (const Posting& posting : alike.subspan(1)) {
+      if (posting.first > std::uint64_t{joined.last} + 1)
+        writer.add(std::exchange(joined, posting));
+      joined.last = std::max(joined.last, posting.last);
+    }
+    writer.add(joined);
+    postings = postings.subspan(alike.size());
+  }
+}
+
+}  // namespace
+
+BuiltIndex build_index(Disk& disk, const Volume& volume, Mark limit, Stretch end) {
+  const Stretch first = volume.indexed();
+  std::vector<Posting> postings;
+  IndexSummary summary;
+  BuiltIndex built;
+  try {
+    VolumeReader reader(disk, volume, limit);
+    reader.seek(first * stretch_blocks, end * stretch_blocks);
+    summary.through = reader.passed();
+    for (auto next = reader.next(); !std::holds_alternative<VolumeReader::End>(next);
+         next = reader.next()) {
+      const Stretch stretch = reader.entry_block() / stretch_blocks;
+      if (const auto* gap = std::get_if<Gap>(&next)) {
+        built.gap = *gap;
+        const Stretch last = std::min(reader.block() / stretch_blocks, end - 1);
+        for (Stretch lost = stretch; lost <= last; ++lost) summary.doubtful.push_back(lost);
+        continue;
+      }
+      const auto& entry = std::get<PackedEntry>(next);
+      summary.through = entry.mark;
+      entry.for_each_item([&](const Item& item) {
+        if (item.kind == Item::Kind::objects) {
+          postings.push_back({item.page, stretch, item.first, item.last});
+        } else if (item.kind == Item::Kind::emptied) {
+          postings.push_back({item.page, stretch, 0, std::numeric_limits<Serial>::max()});
+        }
+      });
+    }
+    summary.through_in = reader.entry_block() / stretch_blocks;
+  } catch (const DiskError&) {
+    return built;
+  }
+  IndexWriter writer(disk, {volume.name.id, first, end});
+  add_joined(postings, writer);
+  built.index = writer.finish(std::move(summary));
+  return built;
+}
+
+IndexMerger::IndexMerger(Disk& disk, std::span<const std::shared_ptr<Index>> indexes)
+    : disk_(disk), writer_(disk, {indexes.front()->name().volume, 0, indexes.back()->name().end}) {
+  for (const std::shared_ptr<Index>& index : indexes) {
+    sources_.push_back({index});
+    queue(static_cast<std::uint32_t>(sources_.size() - 1));
+  }
+}
+
+bool IndexMerger::refill(Source& source) try {
+  if (source.taken < source.postings.size()) return true;
+  if (!source.file) {
+    source.file = storage::open_existing(disk_, source.index->name().text());
+    const auto own = source.index->summary(*source.file);
+    // The last may have been made of blocks that lie past the volume's limit.
+    if (own->through > summary_.through) summary_.through_in = own->through_in;
+    summary_.through = std::max(summary_.through, own->through);
+    summary_.doubtful.insert(summary_.doubtful.end(), own->doubtful.begin(), own->doubtful.end());
+  }
+  if (source.next_leaf == source.index->name().leaves) return false;
+  source.postings = source.index->leaf(*source.file, source.next_leaf++);
+  source.taken = 0;
+  return true;
+} catch (const Error&) {
+  source.index->damaged = failed_ = true;
+  return false;
+}
+
+void IndexMerger::queue(std::uint32_t source) {
+  Source& next = sources_[source];
+  if (!refill(next)) return;
+  heap_.push_back(std::uint64_t{next.postings[next.taken].page} << 32 | source);
+  std::ranges::push_heap(heap_, std::greater());
+}
+
+bool IndexMerger::step() {
+  for (std::size_t done = 0; done < postings_per_merging_step && !heap_.empty() && !failed_;) {
+    std::ranges::pop_heap(heap_, std::greater());
+    const auto page = static_cast<PageId>(heap_.back() >> 32);
+    const auto place = static_cast<std::uint32_t>(heap_.back());
+    heap_.pop_back();
+    Source& source = sources_[place];
+    for (; source.taken < source.postings.size() && source.postings[source.taken].page == page;
+         ++source.taken, ++done) {
+      writer_.add(source.postings[source.taken]);
+    }
+    queue(place);
+  }
+  return !heap_.empty() && !failed_;
+}
+
+std::shared_ptr<Index> IndexMerger::finish() {
+  return failed_ ? nullptr : writer_.finish(std::move(summary_));
+}
+
+}  // namespace strake::trail

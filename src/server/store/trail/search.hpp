@@ -1,0 +1,28 @@
+#pragma once
+#include <functional>
+
+#include "store/trail/trail.hpp"
+
+// The two questions that the trail answers. Each call does a bounded amount of work, and may wait
+// for the disk. Both throw TrailGap, but only once they have nothing to give before the gap. They
+// throw HistoryDiscarded for a position that this trail has never had, and DiskError.
+namespace strake::trail {
+
+struct Bounds {
+  TrailPosition position;    // With none, it begins at the trail's end.
+  CommitNumber through = 0;  // Of the present history. No later commit is told.
+  std::size_t entries = 0;   // With zero it only tells the trail's ends.
+};
+
+// Gives what may be told of an entry, if anything. The position is filled in afterwards.
+using Selector = std::function<std::optional<Entry>(const PackedEntry&)>;
+
+// What follows the position, oldest first. Without `steps`, no change to the accounts is told or
+// missed. All of one listing is of one history.
+[[nodiscard]] Listing list_after(Trail& trail, const Bounds& bounds, bool steps,
+                                 const Selector& select);
+
+// The commits before the position that changed the object, newest first, each with only that item.
+[[nodiscard]] Listing list_changes(Trail& trail, const Bounds& bounds, ObjectId id);
+
+}  // namespace strake::trail

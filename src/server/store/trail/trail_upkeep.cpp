@@ -1,0 +1,185 @@
+// How a Trail saves, trims and indexes its volumes.
+#include "base/probe.hpp"
+#include "store/trail/trail.hpp"
+
+namespace strake::trail {
+namespace {
+
+constexpr auto trail_retry_period = std::chrono::seconds(1);
+
+bool needs_saving(const Volume& volume) {
+  return !volume.unsaved.empty() ||
+         (volume.name.number == 0 && volume.name.kind != VolumeName::Kind::entries);
+}
+
+}  // namespace
+
+bool Trail::save() {
+  MutexLock lock(mutex_);
+  end_block();
+  std::vector<Volume> waiting;
+  std::ranges::copy_if(volumes_, std::back_inserter(waiting), needs_saving);
+  lock.unlock();
+  if (std::ranges::all_of(waiting, [this](const Volume& volume) { return save(volume); })) {
+    retry_save_at_.reset();
+    return true;
+  }
+  retry_save_at_ = disk_.steady_now() + trail_retry_period;
+  lock.lock();
+  if (unsaved_bytes() > options_.most_unsaved_bytes) {
+    probe<"trail given up for lack of room">();
+    discard_unsaved();
+  }
+  return false;
+}
+
+bool Trail::save(const Volume& volume) {
+  VolumeName name = volume.name;
+  BlockNumber saved = volume.saved;
+  std::unique_ptr<File> file = name.number != 0 ? disk_.open(name.text()) : nullptr;
+  const bool is_new = !file;
+  if (is_new) {
+    if (name.number != 0) {  // Its file has been removed, so what is left becomes a new volume.
+      name.after = volume.unsaved.front().after;
+      name.id = disk_.random();
+      saved = 0;
+    }
+    const MutexLock lock(mutex_);
+    name.number = ++last_number_;
+  }
+  // Room is taken ahead, so that the entries in memory can be saved when the disk fills.
+  const std::uint64_t size = (saved + volume.unsaved.size()) * block_size;
+  if (is_new) file = storage::create_reserved(disk_, name.text(), size);
+  if (!file || !file->reserve(size)) return false;
+  const std::uint64_t ample =
+      storage::round_up(size, options_.write_bytes) + 2 * options_.write_bytes;
+  if (size > 0 && storage::excess(ample, file->size()) < disk_.free_bytes(trail_folder)) {
+    std::ignore = file->reserve(ample);
+  }
+  write_blocks(*file, name, saved, volume.unsaved);
+  if (is_new) disk_.force_folder(trail_folder);
+
+  const MutexLock lock(mutex_);
+  Volume* own = find(volume.name.id);
+  if (own == nullptr || own->unsaved.size() < volume.unsaved.size()) {  // It has begun afresh.
+    if (is_new) unneeded_.push_back(name.text());
+    return true;
+  }
+  if (name.id != volume.name.id) discard(std::exchange(*own, Volume{name, 0, own->unsaved}));
+  own->name = name;
+  own->saved = saved + static_cast<BlockNumber>(volume.unsaved.size());
+  own->unsaved.erase(own->unsaved.begin(), own->unsaved.begin() + std::ssize(volume.unsaved));
+  may_need_indexing_ = true;
+  return true;
+}
+
+Progress Trail::save_if_due() {
+  if (retry_save_at_) {
+    if (disk_.steady_now() < *retry_save_at_) return Progress::none;
+  } else {
+    const MutexLock lock(mutex_);
+    const bool lacks_file = volumes_.back().name.number == 0 && !is_last_unused();
+    if (!lacks_file && unsaved_bytes() < options_.write_bytes) return Progress::none;
+  }
+  return save() ? Progress::some : Progress::none;
+}
+
+Progress Trail::trim() {
+  const WallTime now = disk_.now();
+  MutexLock lock(mutex_);
+  // Entries go by whole volumes, so none may span much of the age.
+  const Volume& last = volumes_.back();
+  if (last.saved > 0 && now - last.name.begun > options_.age / TrailOptions::least_volumes) {
+    begin_volume(Kind::entries, last.name.history, newest_);
+  }
+  while (volumes_.size() > 1 && (options_.keep_none() || bytes() > options_.bytes ||
+                                 now - volumes_[1].name.begun > options_.age)) {
+    probe<"trail trimmed">();
+    discard(volumes_.front());
+    volumes_.erase(volumes_.begin());
+  }
+  if (unneeded_.empty()) return Progress::none;
+  // Freeing much at once stalls a disk that discards.
+  const std::string file = unneeded_.front();
+  lock.unlock();
+  if (disk_.open(file)) disk_.remove(file);
+  lock.lock();
+  unneeded_.erase(unneeded_.begin());
+  return Progress::some;
+}
+
+Progress Trail::index_some() {
+  if (merger_) {
+    if (merger_->step()) return Progress::some;
+    probe<"trail's indexes merged">();
+    adopt(merger_->finish());
+    merger_.reset();
+    return Progress::some;
+  }
+  const Time now = disk_.steady_now();
+  if (now < retry_index_at_ || !may_need_indexing_.exchange(false)) return Progress::none;
+  {
+    const MutexLock lock(mutex_);
+    for (Volume& volume : volumes_) {
+      const auto damaged = std::ranges::find_if(
+          volume.indexes, [](const auto& index) { return index->damaged.load(); });
+      for (auto lost = damaged; lost != volume.indexes.end(); ++lost)
+        unneeded_.push_back((*lost)->name().text());
+      volume.indexes.erase(damaged, volume.indexes.end());
+    }
+    // A new index might take the name of one that is yet to be removed.
+    if (!unneeded_.empty()) {
+      may_need_indexing_ = true;
+      return Progress::none;
+    }
+  }
+  const Shelf present = shelf();
+  for (std::size_t place = present.volumes.size(); place-- > 0;) {
+    if (!index(present, place)) continue;
+    may_need_indexing_ = true;
+    return Progress::some;
+  }
+  return Progress::none;
+}
+
+bool Trail::index(const Shelf& shelf, std::size_t place) {
+  const Volume& volume = shelf.volumes[place];
+  const bool complete = place + 1 < shelf.volumes.size() && volume.unsaved.empty();
+  const Stretch end = std::min(volume.indexed() + options_.stretches_per_index,
+                               complete ? volume.stretches() : volume.saved / stretch_blocks);
+  const bool extends =
+      complete ? end > volume.indexed() : end == volume.indexed() + options_.stretches_per_index;
+  if (!extends && (!complete || volume.indexes.size() < 2)) return false;
+  if (complete) give_back_room(volume);
+  if (extends) {
+    const BuiltIndex built = build_index(disk_, volume, shelf.limit(place), end);
+    if (built.gap) note_gap(volume.name.history, *built.gap);
+    adopt(built.index);
+  } else {
+    merger_.emplace(disk_, volume.indexes);
+  }
+  return true;
+}
+
+void Trail::give_back_room(const Volume& volume) {
+  const std::uint64_t size = std::uint64_t{volume.saved} * block_size;
+  if (const auto file = disk_.open(volume.name.text()); file && file->size() > size)
+    file->truncate(size);
+}
+
+void Trail::adopt(const std::shared_ptr<Index>& index) {
+  if (!index) {
+    retry_index_at_ = disk_.steady_now() + 10 * trail_retry_period;
+    return;
+  }
+  const MutexLock lock(mutex_);
+  Volume* volume = find(index->name().volume);
+  if (volume == nullptr) return unneeded_.push_back(index->name().text());
+  if (index->name().first == 0) {
+    for (const auto& merged : std::exchange(volume->indexes, {}))
+      unneeded_.push_back(merged->name().text());
+  }
+  volume->indexes.push_back(index);
+}
+
+}  // namespace strake::trail

@@ -1,0 +1,50 @@
+#include "backup/restored_trail.hpp"
+
+#include <fmt/core.h>
+
+#include "base/containers.hpp"
+
+namespace strake::backup {
+namespace {
+
+constexpr std::size_t restored_entries_per_save = 1 << 15;
+
+}  // namespace
+
+void RestoredTrail::copy(const BackupReader& backup) {
+  const protocol::Inventory& state = backup.manifest().inventory;
+  backup.read_trail([&](const trail::Listing& listing) {
+    // A gap may reach past the backup's state.
+    if (listing.from.history == state.history && listing.from.commit > state.commit) return;
+    trail_.continue_at(listing.from);
+    for (const trail::Entry& entry : listing.entries) trail_.add(entry);
+    if ((unsaved_ += listing.entries.size()) >= restored_entries_per_save) save();
+  });
+  trail_.continue_at({state.history, state.commit});
+  for (const ExtentOwners& owners : backup.owners()) owners_.restore(owners);
+}
+
+void RestoredTrail::take(const WholeCommit& commit) {
+  SmallVector<const Redo*, 4> parts;
+  for (const Redo& part : commit.parts) {
+    if (const PageRedo* orders = owner_redo_in(part)) owners_.obey(*orders);
+    parts.push_back(&part);
+  }
+  trail_.add(commit.number, commit.time, commit.note.bytes.bytes(), {parts.data(), parts.size()},
+             owners_);
+  if (++unsaved_ >= restored_entries_per_save) save();
+}
+
+void RestoredTrail::finish(TrailPosition begins) {
+  trail_.continue_at(begins);
+  save();
+}
+
+void RestoredTrail::save() {
+  unsaved_ = 0;
+  if (trail_.save()) return;
+  throw StorageFull(
+      fmt::format("{} has too little room; free some space and try again", disk_.path("")));
+}
+
+}  // namespace strake::backup

@@ -1,0 +1,25 @@
+#pragma once
+#include "backup/format.hpp"
+#include "backup/new_folder.hpp"
+#include "engine/client.hpp"
+
+namespace strake::backup {
+
+// Copies the trail into a backup, as the server's listings of it. A gap stays a gap.
+class TrailCopier {
+ public:
+  TrailCopier(client::Client& client, NewFolder& folder)
+      : client_(client), file_(folder.make_file(trail_name, trail_kind)) {}
+
+  // Goes on from where the last call stopped. It calls `pace` with the bytes of each listing.
+  void copy_through(const protocol::Inventory& state, const std::function<void(std::size_t)>& pace);
+  // Gives where the file ends.
+  [[nodiscard]] RecordPoint finish();
+
+ private:
+  client::Client& client_;
+  RecordWriter file_;
+  TrailPosition next_;
+};
+
+}  // namespace strake::backup

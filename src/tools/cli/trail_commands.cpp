@@ -1,0 +1,143 @@
+#include "cli/trail_commands.hpp"
+
+#include <charconv>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+#include <strake/strake.hpp>
+
+#include "backup/restore.hpp"
+#include "cli/streams.hpp"
+
+namespace strake::cli {
+namespace {
+
+using EntryJson = nlohmann::ordered_json;
+
+constexpr std::size_t changes_per_request = 1000;
+
+EntryJson author_json(const TrailEntry& entry) {
+  return {{"position", entry.position.to_string()},
+          {"commit", entry.position.commit},
+          {"time", backup::to_string(entry.time)},
+          {"account", entry.account},
+          {"label", entry.label}};
+}
+
+std::string entry_text(const EntryJson& json) {
+  return json.dump(-1, ' ', true, EntryJson::error_handler_t::replace);
+}
+
+template <class Id>
+Id named_or_missing(std::optional<Id> id, const char* noun, const std::string& name) {
+  if (!id) throw NotFound(fmt::format("there is no {} {:?}", noun, name), {});
+  return *id;
+}
+
+ObjectId object_meant(Database& db, const HistoryArguments& arguments) {
+  const std::string& name = arguments.name;
+  if (!arguments.by_id) {
+    return db.view([&](View& view) {
+      if (!arguments.index) return named_or_missing(view.lookup(name), "name", name);
+      const IndexId index =
+          named_or_missing(view.index(*arguments.index), "index", *arguments.index);
+      return named_or_missing(view.lookup(index, name), "key", name);
+    });
+  }
+  std::uint64_t id = 0;
+  const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), id);
+  if (error != std::errc() || end != name.data() + name.size()) {
+    throw Misuse("with --id, give an object's id in decimal");
+  }
+  return ObjectId{id};
+}
+
+const char* kind_of_change(const TrailEntry& entry) {
+  if (!entry.objects.empty()) return "changed";
+  return entry.dropped_files.empty() ? "erased" : "dropped";
+}
+
+// The label comes last, since it may be of any width.
+template <class... Cells>
+std::string change_row(const Cells&... cells) {
+  return fmt::format("{:24}  {:>10}  {:7}  {:12}  {}\n", cells...);
+}
+
+}  // namespace
+
+void history(const Target& target, const HistoryArguments& arguments) {
+  TrailPage page{.next = TrailPosition::parse(arguments.before), .more = true};
+  Database db(open_client(target, "strake history"));
+  const ObjectId object = object_meant(db, arguments);
+  const std::size_t most = arguments.most > 0 ? arguments.most : SIZE_MAX;
+  std::size_t shown = 0;
+  const auto end_list = [&] {
+    if (arguments.as_json) write_output(shown == 0 ? "[]\n" : "]\n");
+  };
+  while (page.more && shown < most) {
+    try {
+      page = db.history(object, page.next, std::min(most - shown, changes_per_request));
+    } catch (const Error&) {
+      if (shown > 0) end_list();
+      throw;
+    }
+    std::string text;
+    for (const TrailEntry& entry : page.entries) {
+      if (arguments.as_json) {
+        EntryJson json = author_json(entry);
+        json["change"] = kind_of_change(entry);
+        text += (shown == 0 ? "[" : ",\n") + entry_text(json);
+      } else {
+        if (shown == 0) text += change_row("TIME", "COMMIT", "CHANGE", "ACCOUNT", "LABEL");
+        text += change_row(backup::to_string(entry.time), entry.position.commit,
+                           kind_of_change(entry), printable(entry.account), printable(entry.label));
+      }
+      ++shown;
+    }
+    write_output(text);
+  }
+  end_list();
+  if (arguments.as_json) return;
+  if (page.more) {
+    write_output(fmt::format("For earlier changes, add --before {}\n", page.next.to_string()));
+  } else if (page.begins.commit > 0) {
+    write_output(fmt::format("The trail begins after {}, and knows of no {}change\n",
+                             page.begins.to_string(), shown > 0 ? "earlier " : ""));
+  } else if (shown == 0) {
+    write_output("No commit has changed it\n");
+  }
+}
+
+void commits(const Target& target, const CommitsArguments& arguments) {
+  TrailPage page{.next = TrailPosition::parse(arguments.after), .more = true};
+  Database db(open_client(target, "strake commits"));
+  const std::vector<FileId> files = db.view([&](View& view) {
+    std::vector<FileId> found;
+    for (const std::string& name : arguments.files)
+      found.push_back(named_or_missing(view.file(name), "file", name));
+    return found;
+  });
+  // It stops with the commits that there are now, however fast others come.
+  const TrailPosition end = db.position();
+  while (page.more && (page.next.history != end.history || page.next.commit <= end.commit)) {
+    page = db.commits(page.next, files);
+    std::string text;
+    for (const TrailEntry& entry : page.entries) {
+      EntryJson json = author_json(entry);
+      json["event"] = entry.event;
+      // As in a dump, an id is text, since many readers of JSON would round it.
+      EntryJson& objects = json["objects"] = EntryJson::array();
+      for (const ObjectId id : entry.objects)
+        objects.push_back(fmt::to_string(fmt::underlying(id)));
+      json["emptied_files"] = entry.emptied_files;
+      json["dropped_files"] = entry.dropped_files;
+      json["indexes"] = entry.indexes;
+      json["dropped_indexes"] = entry.dropped_indexes;
+      json["catalogue"] = entry.catalogue;
+      text += entry_text(json) + '\n';
+    }
+    write_output(text);
+  }
+}
+
+}  // namespace strake::cli

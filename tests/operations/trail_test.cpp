@@ -1,0 +1,214 @@
+// The trail as programs and administrators meet it.
+#include "operations/fixture.hpp"
+
+namespace strake::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class KeptTrail : public Operations {
+ public:
+  KeptTrail() : Operations(/*archiving=*/true) {}
+
+  static std::vector<TrailEntry> all_after(Database& database, TrailPosition from = {},
+                                           std::span<const FileId> files = {}) {
+    std::vector<TrailEntry> all;
+    for (TrailPage page{.next = from, .more = true}; page.more;) {
+      page = database.commits(page.next, files, 3);
+      all.insert(all.end(), page.entries.begin(), page.entries.end());
+    }
+    return all;
+  }
+  // Splits of an index's leaves come at any time, and are left out.
+  TrailEntry entry_of(const std::function<void(Transaction&)>& change) {
+    const TrailPosition before = db.position();
+    db.update(change, {.label = "under test"});
+    std::vector<TrailEntry> all = all_after(db, before);
+    std::erase_if(all, [](const TrailEntry& entry) { return entry.label != "under test"; });
+    EXPECT_EQ(all.size(), 1);
+    return all.at(0);
+  }
+  void edit(Database& database, const std::string& label) {
+    database.update([&](Transaction& tx) { tx.write(parts[0], bytes_of(label)); },
+                    {.label = label});
+  }
+  std::vector<std::string> labels_in_history(Database& database) {
+    std::vector<std::string> labels;
+    for (TrailPage page{.more = true}; page.more;) {
+      page = database.history(parts[0], page.next, 1);
+      for (const TrailEntry& entry : page.entries) labels.push_back(entry.label);
+    }
+    return labels;
+  }
+  [[nodiscard]] Database connect_anew() const {
+    const std::string line = run_strake({"url", server.folder()}).out;
+    return Database::connect(line.substr(0, line.find('\n')));
+  }
+};
+
+TEST_F(KeptTrail, AnEntryHasItsAuthorTimeObjectsAndIndexes) {
+  const auto began = std::chrono::system_clock::now();
+  const auto [index, drawing] = db.view([](View& view) {
+    return std::pair(view.index("by number").value(), view.lookup("drawing").value());
+  });
+  const TrailEntry entry = entry_of([&](Transaction& tx) {
+    tx.write(parts[7], bytes_of("thicker"));
+    tx.erase(parts[900]);
+    tx.patch(drawing, 2'000'000, bytes_of("revised"));
+    tx.rebind(index, "P-7", parts[8]);
+  });
+  EXPECT_EQ(entry.account, "admin");
+  EXPECT_GE(entry.time, began);
+  EXPECT_LE(entry.time, std::chrono::system_clock::now());
+  EXPECT_THAT(entry.objects, testing::UnorderedElementsAre(parts[7], parts[900], drawing));
+  EXPECT_THAT(entry.indexes, ElementsAre(index));
+  EXPECT_FALSE(entry.catalogue);
+  EXPECT_TRUE(entry_of([&](Transaction& tx) { tx.bind("keel", parts[1]); }).catalogue);
+  EXPECT_THAT(db.history(parts[6]).entries,
+              ElementsAre(testing::Field(&TrailEntry::label, "first")));
+}
+
+TEST_F(KeptTrail, ListsDropsButNoReturnAsOne) {
+  const IndexId index = db.view([](View& view) { return view.index("by number").value(); });
+  const FileId empty = db.update([](Transaction& tx) { return tx.create_file("empty"); });
+  const Revision before = db.create_revision("before");
+  const TrailEntry drop = entry_of([](Transaction& tx) {
+    tx.drop_file("parts");
+    tx.drop_file("empty");
+    tx.drop_index("by number");
+  });
+  EXPECT_THAT(drop.dropped_files, ElementsAre(file, empty));
+  EXPECT_THAT(drop.emptied_files, ElementsAre(file));
+  EXPECT_THAT(drop.dropped_indexes, ElementsAre(index));
+  EXPECT_THAT(drop.indexes, IsEmpty());
+  EXPECT_THAT(db.history(parts[3]).entries.at(0).dropped_files, ElementsAre(file));
+  EXPECT_EQ(all_after(db, {}, {&empty, 1}).back().position, drop.position);
+
+  const TrailEntry back = entry_of([&](Transaction& tx) { tx.revert("parts", before); });
+  EXPECT_THAT(back.dropped_files, IsEmpty());
+  EXPECT_THAT(back.objects, testing::Contains(parts[3]));
+}
+
+TEST_F(KeptTrail, TellsOnlyAdministratorsOfAccountsAndGrants) {
+  const TrailPosition before = db.position();
+  Database ann = Database::connect(server.add_user("ann", "read-write"));
+  std::ignore = server.add_user("sub", "limited");
+  ASSERT_THAT(ask({"grant", "sub", "read", "parts"}), succeeds());
+  const CheckOutNumber number = ann.check_out(parts[0]);
+  db.break_check_out(number);
+  const auto events = [&](Database& reader) {
+    std::vector<std::string> found;
+    for (const TrailEntry& entry : all_after(reader, before)) {
+      if (!entry.event.empty()) found.push_back(entry.account + ": " + entry.event);
+    }
+    return found;
+  };
+  const std::string taken = "ann: check-out " + std::to_string(number) + " is taken";
+  const std::string broken = "admin: check-out " + std::to_string(number) + " is broken";
+  for (int start = 0; start < 2; ++start, server.restart()) {
+    EXPECT_THAT(events(db),
+                ElementsAre(": the account ann is added", ": the account sub is added",
+                            "admin: sub is granted read on the file \"parts\"", taken, broken));
+    EXPECT_THAT(events(ann), ElementsAre(taken, broken));
+  }
+}
+
+TEST_F(KeptTrail, LastsThroughBackupsAndRestoresWhichRefuseWhatTheyLeaveOut) {
+  edit(db, "backed up");
+  const TrailPosition saved = db.position();
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  edit(db, "archived");
+  std::ignore = server.add_user("ann", "read-write");
+  entry_of([&](Transaction& tx) { tx.bind(tx.create_index("later"), "key", parts[0]); });
+  const std::vector<TrailEntry> original = all_after(db);
+
+  replace_database({"restore", "--archive", archive, backup});
+  Database restored = connect_anew();
+  edit(restored, "restored");
+  std::vector<TrailEntry> inherited = all_after(restored);
+  EXPECT_NE(inherited.back().position.history, saved.history);
+  inherited.resize(original.size());
+  EXPECT_TRUE(inherited == original);
+  EXPECT_THAT(labels_in_history(restored),
+              ElementsAre("restored", "archived", "backed up", "first"));
+  const fs::path second = scratch.path() / "second";
+  ASSERT_THAT(run_at(run_strake({"url", server.folder()}).out, {"backup", second}), succeeds());
+
+  server.set_flags({});
+  replace_database({"restore", second});
+  restored = connect_anew();
+  IndexId drawn{};
+  restored.update(
+      [&](Transaction& tx) { tx.bind(drawn = tx.create_index("drawn"), "key", parts[0]); });
+  EXPECT_THAT(all_after(restored).back().indexes, ElementsAre(drawn));
+  edit(restored, "restored again");
+  EXPECT_THAT(labels_in_history(restored),
+              ElementsAre("restored again", "restored", "archived", "backed up", "first"));
+
+  replace_database({"restore", backup});
+  restored = connect_anew();
+  EXPECT_THAT(labels_in_history(restored), ElementsAre("backed up", "first"));
+  EXPECT_NO_THROW(std::ignore = restored.commits(saved));
+  EXPECT_THROW(std::ignore = restored.commits(original.back().position), HistoryDiscarded);
+}
+
+TEST_F(KeptTrail, ADamagedOneIsReportedAndStillBackedUp) {
+  // Only a checkpoint makes the file matter, since a start would otherwise take all from the log.
+  for (int i = 0; status()["store"]["checkpoint"] < 2; ++i) {
+    db.update([&](Transaction& tx) { tx.write(parts[1], bytes_of(noise(2'000'000))); });
+  }
+  server.stop();
+  for (const auto& file_entry : fs::directory_iterator(server.folder() / "pages")) {
+    if (file_entry.path().filename().string().starts_with("trail-")) flip_byte(file_entry, 100);
+  }
+  server.start();
+  edit(db, "afterwards");
+  EXPECT_THROW(all_after(db), TrailGap);
+  const Ran ran = ask({"history", "--id", std::to_string(static_cast<std::uint64_t>(parts[0]))});
+  EXPECT_THAT(ran, fails(trail_gap, "damaged"));
+  EXPECT_THAT(status()["notes"].dump(), HasSubstr("the trail is damaged"));
+
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  server.set_flags({});
+  replace_database({"restore", backup});
+  Database restored = connect_anew();
+  EXPECT_EQ(restored.history(parts[0]).entries.at(0).label, "afterwards");
+}
+
+TEST_F(KeptTrail, TheCommandsPrintIt) {
+  db.update([&](Transaction& tx) { tx.bind("keel", parts[0]); });
+  const TrailPosition before = db.position();
+  edit(db, "thicker\n\x1b[2J");
+  const Ran table = ask({"history", "keel"});
+  EXPECT_THAT(table.out,
+              testing::ContainsRegex("changed +admin +thicker.*\n.*changed +admin +first"));
+  EXPECT_THAT(table.out, testing::Not(HasSubstr("\x1b")));
+
+  const auto newest = nlohmann::json::parse(
+      ask({"history", "--index", "by number", "P-0", "--json", "--count", "1"}).out);
+  ASSERT_EQ(newest.size(), 1);
+  EXPECT_EQ(newest[0]["label"], "thicker\n\x1b[2J");
+  const auto earlier = nlohmann::json::parse(
+      ask({"history", "keel", "--json", "--before", newest[0]["position"].get<std::string>()}).out);
+  EXPECT_EQ(earlier.at(0)["label"], "first");
+  EXPECT_THAT(ask({"history", "nothing"}), fails(not_found, "nothing"));
+  EXPECT_THAT(ask({"history", "keel", "--before", "7"}), fails(misuse, "not a position"));
+
+  const auto line =
+      nlohmann::json::parse(ask({"commits", "--after", before.to_string(), "--file", "parts"}).out);
+  EXPECT_EQ(line["position"], newest[0]["position"]);
+  EXPECT_EQ(line["objects"].size(), 1);
+}
+
+TEST_F(KeptTrail, CanBeTurnedOff) {
+  const TrailPosition before = db.position();
+  server.set_flags({"--trail-days", "0"});
+  server.restart();
+  edit(db, "unlisted");
+  EXPECT_THROW(std::ignore = db.commits(before), TrailGap);
+  EXPECT_THAT(db.commits().entries, IsEmpty());
+}
+
+}  // namespace
+}  // namespace strake::test

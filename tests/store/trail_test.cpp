@@ -1,0 +1,365 @@
+// The trail, against a plain list of the commits that were made.
+#include <gmock/gmock.h>
+
+#include "store/rig.hpp"
+#include "store/trail/search.hpp"
+
+namespace strake::test {
+namespace {
+
+using testing::HasSubstr;
+using Operation = SimDisk::Operation;
+
+// A commit as a reader of the trail must see it.
+struct Made {
+  CommitNumber commit = 0;
+  std::string label;
+  std::vector<ObjectId> objects;
+  bool operator==(const Made&) const = default;
+};
+
+class TrailRig {
+ public:
+  static constexpr PageId first_page = system_files * extent_pages;
+  static constexpr PageId pages = 40;
+
+  explicit TrailRig(std::uint64_t seed, TrailOptions trail = StoreOptions::tiny().trail)
+      : disk(seed), random_(seed) {
+    options.trail = trail;
+    options.memory_bytes = 8 << 20;
+    Store::create(disk, 7, options);
+    open();
+    EXPECT_EQ(store->admit({}), Admission::granted);
+    store->append_extent(system_files, {FileId{system_files}, pages, 1 << 20});
+    std::ignore = store->flush();
+  }
+
+  [[nodiscard]] std::uint64_t draw(std::uint64_t bound) { return random_() % bound; }
+  [[nodiscard]] ObjectId any_object() {
+    return object_id(first_page + draw(pages), 1 + draw(draw(2) == 0 ? 4 : 400));
+  }
+
+  void open() {
+    store = std::make_unique<Store>(disk, options, ++epoch_);
+    made.resize(store->newest().commit());
+  }
+  void restart() {
+    store.reset();
+    disk.crash();
+    open();
+  }
+
+  // It erases, so that a full disk lets it in. A few of its entries take several blocks.
+  void commit(bool noted = true) {
+    std::set<ObjectId> objects;
+    for (auto count = draw(60) == 0 ? 3000 : draw(30); count > 0; --count)
+      objects.insert(any_object());
+    RedoBuilder builder;
+    for (const ObjectId id : objects) builder.erase(id);
+    const Redo redo = builder.finish();
+    const Made next{made.size() + 1, std::string(draw(200), 'x'), {objects.begin(), objects.end()}};
+    const Buffer note = noted ? encode(trail::Note{"ann", next.label}) : Buffer();
+    for (int tries = 0;
+         store->admit({&redo, 1}, {.note_bytes = note.size()}) != Admission::granted;) {
+      if (++tries == 100'000) throw std::logic_error("a commit is never admitted");
+      store->maintain();
+    }
+    made.push_back(next);
+    store->append_commit({store->history(), epoch_, 1, next.commit}, next.commit, redo, note);
+    store->flush().value().state.make_current();
+    store->maintain();
+  }
+  void churn(int commits) {
+    for (int i = 0; i < commits; ++i) commit();
+  }
+  void settle() const {
+    for (std::uint64_t i = 0; i <= 2 * options.quiet_steps; ++i) {
+      while (store->maintain()) {
+      }
+    }
+  }
+
+  static Made seen_in(const trail::Entry& entry) {
+    Made seen{entry.position.commit, entry.note.label};
+    for (const auto [kind, page, first, last] : entry.items) {
+      for (Serial serial = first; serial <= last; ++serial)
+        seen.objects.push_back(object_id(page, serial));
+    }
+    return seen;
+  }
+  [[nodiscard]] trail::Listing after(TrailPosition from, std::size_t most) const {
+    const auto whole = [](const trail::PackedEntry& packed) {
+      trail::Entry entry{.note = packed.unpacked_note()};
+      packed.for_each_item([&](const trail::Item& item) { entry.items.push_back(item); });
+      return std::optional(entry);
+    };
+    return trail::list_after(store->trail(), {from, made.size(), most}, true, whole);
+  }
+  [[nodiscard]] trail::Listing before(ObjectId id, TrailPosition from, std::size_t most) const {
+    return trail::list_changes(store->trail(), {from, made.size(), most}, id);
+  }
+
+  // All that can be read, and the commits that were said to be missing.
+  struct Reading {
+    std::vector<Made> found;
+    std::set<CommitNumber> missing;
+  };
+  Reading read_forward() {
+    Reading reading;
+    TrailPosition next = after({}, 0).begins;
+    for (CommitNumber commit = 1; commit <= next.commit; ++commit) reading.missing.insert(commit);
+    for (bool more = true; more;) try {
+        const trail::Listing listing = after(next, 1 + draw(100));
+        std::ranges::transform(listing.entries, std::back_inserter(reading.found), seen_in);
+        next = listing.next;
+        more = listing.more;
+      } catch (const TrailGap& gap) {
+        for (CommitNumber commit = next.commit; commit < gap.next().commit;)
+          reading.missing.insert(++commit);
+        next = gap.next();
+      }
+    return reading;
+  }
+  Reading read_backward(ObjectId id) {
+    Reading reading;
+    TrailPosition next;
+    for (bool more = true; more;) try {
+        const trail::Listing listing = before(id, next, 1 + draw(20));
+        std::ranges::transform(listing.entries, std::back_inserter(reading.found), seen_in);
+        for (CommitNumber commit = 1; commit <= listing.begins.commit; ++commit)
+          reading.missing.insert(commit);
+        next = listing.next;
+        more = listing.more;
+      } catch (const TrailGap& gap) {
+        for (auto commit = next ? next.commit : made.size() + 1; commit > gap.next().commit;)
+          reading.missing.insert(--commit);
+        next = gap.next();
+      }
+    std::ranges::reverse(reading.found);
+    return reading;
+  }
+
+  // Each commit is either told rightly or said to be missing. Gives how many are.
+  std::size_t verify() {
+    const Reading all = read_forward();
+    std::vector<Made> expected = made;
+    std::erase_if(expected, [&](const Made& it) { return all.missing.contains(it.commit); });
+    EXPECT_TRUE(all.found == expected) << all.found.size() << " of " << expected.size();
+    for (int i = 0; i < 8; ++i) {
+      const ObjectId id = any_object();
+      const Reading changes = read_backward(id);
+      expected.clear();
+      for (const Made& it : made) {
+        if (std::ranges::binary_search(it.objects, id) && !changes.missing.contains(it.commit))
+          expected.push_back({it.commit, it.label, {id}});
+      }
+      EXPECT_TRUE(changes.found == expected) << changes.found.size() << " of " << expected.size();
+      if (all.missing.empty()) {
+        EXPECT_THAT(changes.missing, testing::IsEmpty());
+      }
+    }
+    return all.missing.size();
+  }
+
+  [[nodiscard]] std::vector<std::string> files(std::string_view prefix) {
+    std::vector<std::string> names = disk.list("pages");
+    std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+    return names;
+  }
+  [[nodiscard]] std::uint64_t bytes_on_disk() {
+    std::uint64_t bytes = 0;
+    for (const std::string& name : files("pages/trail")) bytes += disk.open(name)->size();
+    return bytes;
+  }
+
+  SimDisk disk;
+  StoreOptions options = StoreOptions::tiny();
+  std::unique_ptr<Store> store;
+  std::vector<Made> made;
+
+ private:
+  std::mt19937_64 random_;
+  std::uint64_t epoch_ = 100;
+};
+
+TEST(StoredTrail, TellsEveryCommitFromMemoryFilesAndMergedIndexes) {
+  TrailRig rig(1);
+  for (int round = 0; round < 12; ++round) {
+    rig.churn(round * round * 3);
+    EXPECT_EQ(rig.verify(), 0);
+  }
+  rig.settle();
+  const trail::Shelf shelf = rig.store->trail().shelf();
+  ASSERT_GT(shelf.volumes.size(), 3);
+  EXPECT_EQ(shelf.volumes[1].indexes.size(), 1);
+  EXPECT_GT(shelf.volumes[1].indexed(), 1);
+  rig.restart();
+  EXPECT_EQ(rig.verify(), 0);
+}
+
+TEST(StoredTrail, LosesNothingToAPowerCutAtAnyMoment) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    TrailRig rig(seed);
+    for (int cut = 0; cut < 12; ++cut) {
+      // Half of the cuts come while the trail's own files change.
+      rig.disk.before = [left = 1 + rig.draw(cut % 2 == 0 ? 2000 : 150),
+                         cut](const Operation& next) mutable {
+        if (left > 0 && (cut % 2 == 0 || next.name.starts_with("pages/trail"))) --left;
+        return left == 0;
+      };
+      EXPECT_THROW(rig.churn(100'000), DiskError);
+      rig.disk.before = nullptr;
+      rig.restart();
+      ASSERT_EQ(rig.verify(), 0) << "seed " << seed << ", cut " << cut;
+    }
+  }
+}
+
+TEST(StoredTrail, ReportsAnyDamageToItsFilesAndGivesNoWrongList) {
+  std::size_t missing = 0;
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    TrailRig rig(seed);
+    rig.churn(300);
+    for (int blow = 0; blow < 4; ++blow) {
+      const auto names = rig.files("pages/trail");
+      const std::string name = names.at(rig.draw(names.size()));
+      const std::uint64_t size = rig.disk.open(name)->size();
+      const std::uint64_t block = storage::round_down(rig.draw(size + 1));
+      const auto kind = rig.draw(4);
+      if (kind == 0) rig.disk.remove(name);
+      if (kind == 1) rig.disk.open(name)->truncate(block);
+      if (kind == 2 && block < size) rig.disk.contents(name).at(block + 20) ^= std::byte{1};
+      if (kind == 3 && size > block_size) rig.disk.make_unreadable(name, block);
+      rig.churn(30);
+      if (rig.draw(2) == 0) rig.restart();
+      if (rig.draw(2) == 0) rig.settle();
+      missing += rig.verify();
+      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", blow " << kind << " to " << name;
+    }
+  }
+  EXPECT_GT(missing, 0);
+}
+
+TEST(StoredTrail, NamesAGapInTheStatusAndLosesLittleToOneBlock) {
+  TrailRig rig(3);
+  rig.churn(400);
+  rig.disk.contents(rig.files(trail::trail_prefix).front()).at(5 * block_size + 20) ^= std::byte{1};
+  EXPECT_THAT(rig.verify(), testing::AllOf(testing::Gt(0), testing::Lt(40)));
+  EXPECT_THAT(rig.store->status().trail_damage, HasSubstr("damaged"));
+}
+
+TEST(StoredTrail, MakesADamagedIndexAgain) {
+  TrailRig rig(4);
+  rig.churn(400);
+  rig.settle();
+  const auto indexes = rig.files(trail::index_prefix);
+  const auto sound = rig.disk.contents(indexes.at(0));
+  std::ranges::fill(rig.disk.contents(indexes.at(0)), std::byte{});
+  EXPECT_EQ(rig.verify(), 0);
+  rig.disk.set_now(rig.disk.now() + std::chrono::minutes(1));
+  rig.settle();
+  EXPECT_TRUE(rig.disk.contents(indexes.at(0)) == sound);
+}
+
+TEST(StoredTrail, TakesAFailingDiskForNoGap) {
+  TrailRig rig(5);
+  rig.churn(300);
+  rig.disk.before = [](const Operation& next) { return next.kind == Operation::Kind::read; };
+  EXPECT_THROW(rig.read_forward(), DiskError);
+  rig.disk.before = nullptr;
+  EXPECT_EQ(rig.verify(), 0);
+}
+
+TEST(StoredTrail, ReadsLittleForAnObjectThatSeldomChanges) {
+  TrailRig rig(6);
+  rig.churn(2000);
+  rig.settle();
+  const ObjectId untouched = object_id(TrailRig::first_page, 1000);
+  EXPECT_FALSE(rig.before(untouched, {}, 10).more);
+  std::size_t reads = 0;
+  rig.disk.before = [&](const Operation& next) { return reads += next.reads.size(), false; };
+  EXPECT_THAT(rig.before(untouched, {}, 10).entries, testing::IsEmpty());
+  EXPECT_LE(reads, rig.store->trail().shelf().volumes.size() + 4);
+}
+
+TEST(StoredTrail, StaysWithinItsSizeAndSaysWhereItBegins) {
+  TrailOptions small = StoreOptions::tiny().trail;
+  small.bytes = 1 << 20;
+  TrailRig rig(7, small);
+  rig.churn(2000);
+  rig.settle();
+  EXPECT_THAT(rig.bytes_on_disk(),
+              testing::AllOf(testing::Gt(small.bytes / 2), testing::Lt(small.bytes * 9 / 8)));
+  const TrailPosition begins = rig.after({}, 0).begins;
+  EXPECT_EQ(rig.verify(), begins.commit);
+  EXPECT_THAT([&] { return rig.after({7, begins.commit - 1}, 1); },
+              testing::ThrowsMessage<TrailGap>(HasSubstr("begins after " + begins.to_string())));
+}
+
+TEST(StoredTrail, KeepsAllOfItsAgeAndLittleMore) {
+  TrailOptions brief = StoreOptions::tiny().trail;
+  brief.age = std::chrono::days(32);
+  TrailRig rig(8, brief);
+  for (int day = 0; day < 100; ++day) {
+    rig.disk.set_now(rig.disk.now() + std::chrono::days(1));
+    rig.commit();
+    rig.settle();
+  }
+  EXPECT_THAT(100 - rig.verify(), testing::AllOf(testing::Ge(32), testing::Le(37)));
+}
+
+TEST(StoredTrail, BeginsAfterTheCommitsOfAnEarlierFormat) {
+  TrailRig rig(9);
+  for (int i = 0; i < 30; ++i) rig.commit(/*noted=*/false);
+  EXPECT_THAT(rig.files("pages/trail"), testing::IsEmpty());
+  rig.restart();
+  rig.churn(3);
+  rig.restart();
+  EXPECT_EQ(rig.after({}, 0).begins, (TrailPosition{7, 30}));
+  EXPECT_EQ(rig.verify(), 30);
+}
+
+TEST(StoredTrail, StopsNoCommitOnAFullDiskAndCatchesUpAfterwards) {
+  for (const bool restarts : {false, true}) {
+    TrailRig rig(10);
+    rig.churn(50);
+    rig.settle();
+    rig.disk.set_capacity(rig.disk.used_bytes("pages"), "pages");
+    rig.churn(300);
+    EXPECT_EQ(rig.verify(), 0);
+    if (restarts) rig.restart();
+    rig.disk.set_capacity(std::uint64_t{1} << 30, "pages");
+    rig.disk.set_now(rig.disk.now() + std::chrono::minutes(1));
+    rig.settle();
+    rig.restart();
+    EXPECT_EQ(rig.verify() > 0, restarts);
+  }
+}
+
+TEST(StoredTrail, RefusesAPositionThatItNeverHad) {
+  TrailRig rig(11);
+  rig.churn(5);
+  const ObjectId id = rig.any_object();
+  for (const TrailPosition position : {TrailPosition{8, 3}, TrailPosition{7, 7}}) {
+    EXPECT_THROW(std::ignore = rig.after(position, 1), HistoryDiscarded);
+    EXPECT_THROW(std::ignore = rig.before(id, position, 1), HistoryDiscarded);
+  }
+}
+
+TEST(StoredTrail, GoesOnIntoTheHistoryThatAnAdoptionBegins) {
+  TrailRig rig(12);
+  for (const std::uint64_t history : {8, 9}) {
+    rig.churn(100);
+    rig.store.reset();
+    Store::adopt(rig.disk, history);
+    rig.open();
+    rig.churn(100);
+    rig.restart();
+    EXPECT_EQ(rig.verify(), 0);
+  }
+  EXPECT_EQ(rig.after({7, 1}, 1).entries.at(0).position, (TrailPosition{7, 2}));
+  EXPECT_THROW(std::ignore = rig.after({7, 101}, 1), HistoryDiscarded);
+}
+
+}  // namespace
+}  // namespace strake::test
