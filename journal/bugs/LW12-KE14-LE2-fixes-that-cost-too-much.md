@@ -8,3 +8,5 @@
 | KE14: adds take turns on a grown page | Keeping every small object on its page | Passed | Reading one object of 2 KB fetched 1.8 MB, against 53 KB. That is 8 minutes on the slowest link that the manual allows |
 
 LE2's round trips are the cost of [its own fix](LE2-a-lone-add-got-conflict.md). Putting the looks off again is what lost an add in [MB1](MB1-an-add-was-lost-to-create-at.md), so nothing was built.
+
+LW12 has since been [fixed for `bind_many`](../196-imports-again.md), up to 40 MiB of keys. Its known test now binds the keys singly.

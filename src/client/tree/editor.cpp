@@ -24,6 +24,9 @@ bool may_spill(std::size_t size, std::size_t own) {
 // The drafted keys of a leaf that must be split for them are all traded, at a cost to the server.
 constexpr std::size_t most_crowded = 100'000;
 static_assert(most_crowded < client::Absences::most_in_a_leaf);
+// An update locks each leaf that is split off for its batches, and with many more than these bytes
+// fill, it would go on to lock every index. Leaves that it makes itself take no locks.
+constexpr std::size_t most_batch_bytes = 40 * limits::mib;
 
 // Everyone who adds to a full leaf could split it, and would if a slow reader prevented that.
 // The key's hash picks about one of them for each eighth by which it grows, or each page.
@@ -99,17 +102,25 @@ void Editor::for_each_spot(const Tree& tree, std::span<const Item> items, bool p
   }
 }
 
+// Leaves that are split before their keys are locked need no trades.
+void Editor::split_for_batch(const Tree& tree, std::span<const Item> items) {
+  const std::size_t bytes = footprint_of(items);
+  if (!drafts_ || bytes <= spilled_leaf || reshaped_.contains(tree.root()) ||
+      tree.work().has_made(tree.root())) {
+    return;
+  }
+  batch_bytes_ += bytes;
+  if (batch_bytes_ > most_batch_bytes) return;
+  std::ignore = make_room(tree, items);
+  turn_.reset();  // Others must not wait for it while the program runs.
+}
+
 std::optional<Key> Editor::insert_all(const Tree& tree, std::vector<Item> items) {
   if (items.empty()) return std::nullopt;
   sort_by_key(items);
   const auto twice = std::ranges::adjacent_find(items, {}, &Item::key);
   if (twice != items.end()) return twice->key;
-  // Leaves that are split before their keys are locked need no trades, however many keys there are.
-  if (drafts_ && footprint_of(items) > spilled_leaf && !reshaped_.contains(tree.root()) &&
-      !tree.work().has_made(tree.root())) {
-    std::ignore = make_room(tree, items);
-    turn_.reset();  // Others must not wait for it while the program runs.
-  }
+  split_for_batch(tree, items);
   std::optional<Key> taken;
   for_each_spot(tree, items, /*pinned=*/false, [&](const Item& item, const Tree::Spot& spot) {
     if (spot.value || draft_.find(tree.root(), item.key)) {
@@ -162,7 +173,8 @@ void Editor::add(const Tree& tree, const Tree::Spot& spot, Item item) {
   draft_.add(tree, item, {spot.bucket.id(), spot.draining});
   auto& [keys, bytes] = drafted_[page_of(spot.bucket.id())];
   ++keys;
-  if ((bytes += item.footprint()) > spilled_leaf) crowded_ += std::exchange(keys, 0);
+  bytes += item.footprint();
+  if (bytes > spilled_leaf) crowded_ += std::exchange(keys, 0);
   drafts_ = drafts_ && std::min(crowded_, draft_.count()) <= most_crowded;
   if (!drafts_) place_all(tree.work());
 }

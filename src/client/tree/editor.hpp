@@ -49,6 +49,7 @@ class Editor {
   // Calls `each(Item, Spot)` for sorted items in turn, for as long as it returns true.
   template <class Each>
   void for_each_spot(const Tree& tree, std::span<const Item> items, bool pinned, Each each);
+  void split_for_batch(const Tree& tree, std::span<const Item> items);
   void place_all(client::Work& work);
   // The key is absent, at `spot`.
   void add(const Tree& tree, const Tree::Spot& spot, Item item);
@@ -69,6 +70,7 @@ class Editor {
   Draft draft_;
   HashMap<PageId, Drafted> drafted_;  // For each leaf.
   std::size_t crowded_ = 0;           // Keys that were drafted for leaves which cannot take them.
+  std::size_t batch_bytes_ = 0;       // Of its large batches.
   std::uint64_t upheavals_ = 0;       // Each outdates the spots that have been found before it.
   boost::unordered_flat_set<PageId> unshared_;  // Leaves that it has made, or split.
   boost::unordered_flat_set<PageId> reshaped_;  // The roots of trees whose branches it has locked.
