@@ -190,6 +190,8 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 168 [The faster server under faults](168-the-faster-server-under-faults.md)
 - 169 [A second reading of the changed tests](169-changed-tests.md)
 - 170 [A cluster on six machines](170-a-cluster-on-six-machines.md)
+- 195 [The client's CPU, again](195-the-clients-cpu-again.md)
+- 196 [Imports of keys, again](196-imports-again.md)
 - 200 [Readers on a standby](200-readers-on-a-standby.md)
 - 205 [Forged large objects](205-forged-large-objects.md)
 - 206 [The administrator's day](206-the-administrators-day.md)
