@@ -91,9 +91,11 @@ void CopyTable::Run::remove(Place place) {
   vacant = std::vector<Place>();
 }
 
-bool CopyTable::Run::holds_any(Place place, const PageRedo& redo) const {
-  return (entries[place].narrow & bit(redo.page)) == 0 || redo.clears ||
-         held(redo.page).meet(place, redo.objects);
+HeldObjects::Places CopyTable::Run::reached_by(const PageRedo& redo) const {
+  HeldObjects::Places places;
+  if (narrow && !redo.clears) return held(redo.page).holders_of(redo.objects);
+  for (Place place = 0; narrow && place < entries.size(); ++place) places.push_back(place);
+  return places;
 }
 
 void CopyTable::Run::warm_held(std::uint64_t pages) const {
@@ -158,6 +160,7 @@ void CopyTable::drop_if_unused(Shard& shard, const Run& run) {
 }
 
 void CopyTable::track(Holder& holder, std::span<const Wish> wishes, CommitNumber state, Time now) {
+  if (wishes.empty()) return;
   const Latched latched(holder.latch_);
   if (holder.forgotten_ || holder.mailbox.is_behind()) return;
   for_each_run(
@@ -363,10 +366,14 @@ void CopyTable::demote(Run& run, PageId page, std::span<const Redo> parts, Sessi
   if ((run.ever_retained & bit(page)) == 0) return;
   run.ever_retained &= ~bit(page);
   const PageRedo* redo = redo_for(page, parts);
+  const HeldObjects::Places reached =
+      redo != nullptr ? run.reached_by(*redo) : HeldObjects::Places();
   for (Place place = 0; place < run.entries.size(); ++place) {
     Entry& entry = run.entries[place];
     if ((entry.retained & bit(page)) == 0) continue;
-    if ((redo != nullptr && !run.holds_any(place, *redo)) || entry.holder->id == writer) {
+    const bool is_spared = redo != nullptr && (entry.narrow & bit(page)) != 0 &&
+                           !std::ranges::binary_search(reached, place);
+    if (is_spared || entry.holder->id == writer) {
       run.ever_retained |= bit(page);
     } else {
       entry.retained &= ~bit(page);
@@ -483,14 +490,17 @@ class CopyTable::Publication {
   }
 
   void spare_narrow_copies(SessionId writer) {
-    for (Other& other : others_) {
-      const std::uint64_t narrow = other.reached & run_.entries[other.place].narrow;
-      if (narrow != 0 && holder_of(other).id == writer) teach(other.place, narrow);
-      for (std::uint64_t pages = narrow; pages != 0; pages &= pages - 1) {
-        const PageRedo& redo = *notices_[std::countr_zero(pages)].redo;
-        if (run_.holds_any(other.place, redo)) continue;
-        probe<"narrow copy spared a notice">();
-        other.reached &= ~bit(redo.page);
+    for (const PageRedo& redo : redos_) {
+      const std::uint64_t page = bit(redo.page);
+      const HeldObjects::Places reached = run_.reached_by(redo);
+      for (Other& other : others_) {
+        if ((other.reached & run_.entries[other.place].narrow & page) == 0) continue;
+        if (holder_of(other).id == writer) {
+          teach(other.place, page);
+        } else if (!std::ranges::binary_search(reached, other.place)) {
+          probe<"narrow copy spared a notice">();
+          other.reached &= ~page;
+        }
       }
     }
     const auto spared = std::ranges::remove(others_, 0, &Other::reached);

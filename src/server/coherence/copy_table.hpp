@@ -168,8 +168,9 @@ class CopyTable {
     void find(const Holder& holder, Place& place) const;
     void remove(Place place);
     [[nodiscard]] HeldObjects& held(PageId page) const { return narrow->pages[page % run_pages]; }
-    [[nodiscard]] bool holds_any(Place place, const PageRedo& redo) const;
-    // Starts the memory misses of holds_any().
+    // The narrow copies of its page that hold something that `redo` changes.
+    [[nodiscard]] HeldObjects::Places reached_by(const PageRedo& redo) const;
+    // Starts the memory misses of reached_by().
     void warm_held(std::uint64_t pages) const;
   };
 

@@ -1,10 +1,20 @@
 #include "coherence/held_objects.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/buffer.hpp"
 
 namespace strake::coherence {
+namespace {
+
+// A bit for each serial, modulo 64. Ranges that have no bit in common share no serial.
+std::uint64_t bits_of(ObjectSet::Range range) {
+  return std::rotl(~std::uint64_t{0} >> (63 - std::min<Serial>(range.last - range.first, 63)),
+                   static_cast<int>(range.first % 64));
+}
+
+}  // namespace
 
 std::size_t HeldObjects::size_of(const ObjectSet& objects) {
   std::size_t marks = 0;
@@ -23,12 +33,18 @@ ObjectSet HeldObjects::of(Place place) const {
   return objects;
 }
 
-bool HeldObjects::meet(Place place, const ObjectSet& objects) const {
-  return std::ranges::any_of(marks_of(place), [&](Mark mark) {
-    const auto& ranges = objects.ranges();
+HeldObjects::Places HeldObjects::holders_of(const ObjectSet& objects) const {
+  const auto& ranges = objects.ranges();
+  std::uint64_t wanted = 0;
+  for (const ObjectSet::Range range : ranges) wanted |= bits_of(range);
+  Places holders;
+  for (const Mark mark : marks_) {
+    if ((bits_of(mark.range()) & wanted) == 0) continue;
+    if (!holders.empty() && holders.back() == mark.place) continue;
     const auto* next = std::ranges::lower_bound(ranges, mark.first, {}, &ObjectSet::Range::last);
-    return next != ranges.end() && next->first <= mark.range().last;
-  });
+    if (next != ranges.end() && next->first <= mark.range().last) holders.push_back(mark.place);
+  }
+  return holders;
 }
 
 void HeldObjects::set(Place place, const ObjectSet& objects) {

@@ -19,7 +19,9 @@ class HeldObjects {
   [[nodiscard]] std::size_t size() const { return marks_.size(); }
 
   [[nodiscard]] ObjectSet of(Place place) const;
-  [[nodiscard]] bool meet(Place place, const ObjectSet& objects) const;
+  // The holders of any of `objects`, ascending.
+  using Places = FlatVector<Place, 8>;
+  [[nodiscard]] Places holders_of(const ObjectSet& objects) const;
   void set(Place place, const ObjectSet& objects);
   // Each holder moves to `moved[place]`. That keeps their order.
   void renumber(std::span<const Place> moved);
