@@ -2,7 +2,7 @@
 
 #include "base/check.hpp"
 #include "base/codec.hpp"
-#include "sim/lock_checker.hpp"
+#include "sim/checkers.hpp"
 
 namespace strake::sim {
 namespace {
@@ -50,7 +50,7 @@ void ClientSocket::take(const Packet& packet) {
   check(frame.size() <= limits::client_frame, "a client's frame is within its limit");
   if (session_) {
     auto message = decode<protocol::ClientMessage>(frame);
-    if (LockChecker* checker = owner_.lock_checker()) checker->on_message(session_id_, message);
+    if (Checkers* checkers = owner_.checkers()) checkers->on_message(session_id_, message);
     return owner_.service().on_message(*session_, std::move(message));
   }
   const auto hello = decode<protocol::Hello>(frame);
@@ -64,8 +64,8 @@ void ClientSocket::send(const protocol::ServerFrame& frame) {
   if (closed_ || owner_.ended()) return;
   if (const auto* welcome = std::get_if<protocol::Welcome>(&frame)) session_id_ = welcome->session;
   const auto* message = std::get_if<protocol::ServerMessage>(&frame);
-  if (LockChecker* checker = owner_.lock_checker(); checker != nullptr && message != nullptr)
-    checker->on_message(session_id_, *message);
+  if (Checkers* checkers = owner_.checkers(); checkers != nullptr && message != nullptr)
+    checkers->on_message(session_id_, *message);
   connection_.send(to_client, {Packet::Kind::frame, encode(frame)});
 }
 

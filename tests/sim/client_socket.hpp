@@ -6,7 +6,7 @@
 
 namespace strake::sim {
 
-class LockChecker;
+struct Checkers;
 
 // The server's end of one connection. As in a real server, one thread at a time reads it, and any
 // may send.
@@ -20,7 +20,7 @@ class ClientSocket final : public serving::Transport,
     [[nodiscard]] virtual serving::Service& service() = 0;
     [[nodiscard]] virtual bool ended() const = 0;
     [[nodiscard]] virtual const std::optional<protocol::Members>& members() = 0;
-    [[nodiscard]] virtual LockChecker* lock_checker() = 0;  // It may have none.
+    [[nodiscard]] virtual Checkers* checkers() = 0;  // It may have none.
     // Runs `body` on another thread, after the time that it takes to wake one.
     virtual void hand_over(Action body) = 0;
     // Runs it now, and counts its steps.

@@ -3,7 +3,7 @@
 #include "base/check.hpp"
 #include "base/steps.hpp"
 #include "core/sessions/proofs.hpp"
-#include "sim/lock_checker.hpp"
+#include "sim/checkers.hpp"
 #include "sim/wait_checker.hpp"
 
 namespace strake::sim {
@@ -111,8 +111,9 @@ void ServerProcess::start_follower() {
 
 void ServerProcess::check_locks(const core::Parts& core, Time now) {
   const std::uint64_t steps = steps_taken;
-  auto breach = lock_checker_->check(core);
+  auto breach = checkers_->locks.check(core);
   if (!breach) breach = core::WaitChecker::check(core.transactions, now);
+  if (!breach) breach = checkers_->copies.breach();
   steps_taken = steps;
   if (breach) end(Exit::halted, *breach);
 }
@@ -120,7 +121,7 @@ void ServerProcess::check_locks(const core::Parts& core, Time now) {
 void ServerProcess::serve(bool on_standby) {
   options_.core.on_standby = on_standby;
   if (options_.checks_locks) {
-    lock_checker_ = std::make_shared<LockChecker>();
+    checkers_ = std::make_shared<Checkers>();
     options_.core.inspect = std::bind_front(&ServerProcess::check_locks, this);
   }
   if (const core::Settings& core = options_.core; core.lineage.generation != 0) {

@@ -104,7 +104,7 @@ class ServerProcess : private serving::Host,
   }
   Time now() override { return machine_.now(); }
   const std::optional<protocol::Members>& members() override { return members_; }
-  LockChecker* lock_checker() override { return lock_checker_.get(); }
+  Checkers* checkers() override { return checkers_.get(); }
 
   void free_service();
   void later(Duration delay, Action action);
@@ -124,7 +124,7 @@ class ServerProcess : private serving::Host,
   OnExit on_exit_;
   std::optional<protocol::Members> members_;
   std::shared_ptr<Follower> follower_;
-  std::shared_ptr<LockChecker> lock_checker_;
+  std::shared_ptr<Checkers> checkers_;
   std::optional<LogDriver> driver_;
   std::optional<serving::Service> service_;
   std::vector<std::shared_ptr<ClientSocket>> sockets_;  // Closed ones too.
