@@ -175,6 +175,28 @@ TEST_F(CacheUpkeep, IsSlowerToRetainWhileCallbacksOutweighTheExchangesSaved) {
   EXPECT_EQ(wish(), Keep::retained);
 }
 
+TEST_F(CacheUpkeep, IsEverSlowerToRetainUntilAnExchangeIsSpared) {
+  for (int callbacks = 0; callbacks < 9; ++callbacks) cache_policy.account().on_callback();
+  use(14);
+  EXPECT_EQ(wish(), Keep::tracked);
+  cache_policy.account().on_transaction(true);
+  EXPECT_EQ(wish(), Keep::retained);
+}
+
+TEST_F(CacheUpkeep, IsEverSlowerToRetainAPageThatIsRecalledBeforeItHasPaid) {
+  std::vector<unsigned> waited;
+  for (const unsigned uses_while_retained : {0U, 1U, 3U, 4U, 0U}) {
+    for (waited.push_back(0); take_requests().empty(); ++waited.back()) use(1);
+    copy.standing = Standing::retained;
+    client::CachePolicy::on_merge(copy, now);
+    use(uses_while_retained);
+    cache.recall(page);
+    cache_policy.on_recall({page, ObjectSet::all()}, now);
+    copy.usage.quiet_uses = 0;
+  }
+  EXPECT_THAT(waited, testing::ElementsAre(2, 2, 8, 16, 2));
+}
+
 TEST_F(CacheUpkeep, RetainsACorrectedPageAgainAtOnceWhereRetainingPays) {
   while (!cache_policy.account().thrives()) cache_policy.account().on_transaction(true);
   for (Serial corrected = 0; corrected < 3; ++corrected) {

@@ -225,8 +225,8 @@ TEST_F(LostClaim, AB2StopsASaveOverTheUndoOfAnEditThatItHasRead) {
     EXPECT_THROW(a.write({p}, "mistake, painted"), ClaimLost);
     EXPECT_EQ(truth(p), "0");
     const Claim again = a.db.claim(p);
-    restart_server();
     a.read(p);
+    restart_server();
     a.write({p}, "0");
   }
 }

@@ -20,15 +20,19 @@ constexpr Duration busy_for = 10s;
 // The server refuses to have a page retained because of writes that are no older than this.
 constexpr Duration refusal_lasts = 10s;
 
+// Each doubles the uses that it takes to ask for a page to be retained.
+constexpr unsigned most_setbacks = 5;
+// A recall that comes sooner than this many uses has cost more than retaining has saved.
+constexpr unsigned uses_for_a_recall = 4;
+
 constexpr unsigned most_credit = 8;
 constexpr unsigned credit_to_refresh = 2;
 // This many uses with no change show that a page is quiet, whatever its neighbours are. This many
 // changes with no use show that it is no longer wanted.
 constexpr unsigned long_streak = 64;
-// A page in a reply costs about as much as this many notices, and a round trip as the second.
-constexpr unsigned notices_for_a_page = 8;
-constexpr unsigned notices_for_a_trip = 64;
-constexpr unsigned most_paid_notices = 255;
+// A round trip costs about as much as this many notices.
+constexpr int notices_for_a_trip = 64;
+constexpr int most_paid_notices = 255;
 constexpr std::size_t bytes_for_a_redo = 64;  // Beyond its own.
 // They delay the fetch that they go with.
 constexpr std::size_t most_refreshes = 48;
@@ -98,7 +102,7 @@ Keep ask_to_retain(Usage& usage, Time now) {
   usage.to_retain = false;
   usage.quiet_uses = 0;
   usage.asked_to_retain = now;
-  count_up(usage.refusals, 5);  // Until the reply says otherwise.
+  count_up(usage.refusals, most_setbacks);  // Until the reply says otherwise.
   return Keep::retained;
 }
 
@@ -117,6 +121,15 @@ bool count_notice(Usage& usage, Time now) {
   return busy || (!paid && usage.unheeded == long_streak);
 }
 
+void note_recall(Usage& usage) {
+  usage.recalled = true;
+  if (usage.quiet_uses >= uses_for_a_recall) {
+    usage.early_recalls = 0;
+  } else {
+    count_up(usage.early_recalls, most_setbacks);
+  }
+}
+
 Keep wish_for(Usage& usage, Time now) {
   return usage.to_retain && !usage.to_narrow ? ask_to_retain(usage, now) : Keep::tracked;
 }
@@ -131,6 +144,7 @@ std::size_t cost_of_redo(const protocol::Change& change, const PageCache::Copy& 
 
 void CachePolicy::on_use(PageId page, Copy& copy, Time now, bool late) {
   Usage& usage = copy.usage;
+  cache_.newcomers().on_use(usage);
   usage.paid_notices = std::min(
       usage.paid_notices + (late ? notices_for_a_trip : notices_for_a_page), most_paid_notices);
   copy.referenced = usage.credit > 0;  // One use may be a glance.
@@ -157,6 +171,7 @@ void CachePolicy::note_uses(const Footprint& footprint) {
   };
   for (const auto& [page, part] : footprint.seen) note(page, part);
   for (const auto& [page, hold] : footprint.holds) note(page, hold.part);
+  cache_.newcomers().begin_round();
 }
 
 bool CachePolicy::on_want(std::span<const ObjectId> ids, bool alone) {
@@ -188,10 +203,12 @@ void CachePolicy::consider_retaining(PageId page, Copy& copy, unsigned uses, Tim
 
 bool CachePolicy::deserves_retaining(PageId page, const Copy& copy, unsigned uses, Time now) const {
   const Usage& usage = copy.usage;
-  if (uses < 2U << usage.refusals || is_to_be_narrow(page, copy, now)) return false;
+  const unsigned recalls = usage.early_recalls > 1 ? usage.early_recalls : 0;  // One may be chance.
+  const unsigned setbacks = std::min(usage.refusals + recalls, most_setbacks);
+  if (uses < 2U << setbacks || is_to_be_narrow(page, copy, now)) return false;
   if (uses >= long_streak) return true;
   // Debt only delays it: nothing is earned until all that a transaction reads is retained.
-  if (account_.in_debt() && uses < 4U << usage.refusals) return false;
+  if (account_.in_debt() && uses < account_.uses_to_retain() << usage.refusals) return false;
   return !neighbourhoods_.is_restless(page, now) ||
          (account_.thrives() && !neighbourhoods_.is_worked_on(page, now));
 }
@@ -275,7 +292,7 @@ bool CachePolicy::on_recall(const protocol::PageObjects& recall, Time now) {
   if (copy != nullptr && copy->narrow && !copy->tracked() && is_stray(recall.objects, *copy)) {
     return true;
   }
-  if (copy != nullptr) copy->usage.recalled = true;
+  if (copy != nullptr) note_recall(copy->usage);
   // If a second writer has come to where one was at work, the other pages there would be called
   // back one by one.
   if (!neighbourhoods_.is_worked_on(page, now)) return false;
@@ -285,6 +302,7 @@ bool CachePolicy::on_recall(const protocol::PageObjects& recall, Time now) {
 }
 
 void CachePolicy::on_change(const protocol::Change& change, Copy& copy, Time now) {
+  cache_.newcomers().on_notice(copy.usage);
   if (note_strays(change, copy, now)) return;
   const bool hit = copy.known.overlap(change.objects).has_value();
   neighbourhoods_.on_change(change, now);
@@ -292,7 +310,9 @@ void CachePolicy::on_change(const protocol::Change& change, Copy& copy, Time now
   const unsigned quiet_uses = std::exchange(usage.quiet_uses, 0);
   const bool was_retained = std::exchange(usage.recalled, false);
   usage.to_retain = false;
-  const bool too_many = count_notice(usage, now);
+  // A copy that is yet to be used again is not worth many notices of what else is on its page.
+  const bool is_idle = !hit && usage.on_trial_since != 0 && usage.unheeded >= notices_for_narrowing;
+  const bool too_many = count_notice(usage, now) || is_idle;
 
   const bool has_redo = change.redo.size() > 0;
   // A key's redo is hardly larger than its notice, and each lookup would take its own round trip.
@@ -329,14 +349,40 @@ void CachePolicy::on_merge(Copy& copy, Time now) {
   if (now >= copy.usage.busy_until) copy.usage.to_untrack = false;
 }
 
+void CachePolicy::on_newcomer(const protocol::PageReply& reply, Copy* copy, protocol::Key update) {
+  Newcomers& newcomers = cache_.newcomers();
+  if (copy != nullptr && (copy->usage.proven || is_tree_node(copy->image))) return;
+  // N11: an update can read what it has not named only from a tracked copy.
+  const bool is_guest = copy != nullptr && update != 0 && !newcomers.is_welcome(reply.page);
+  if (is_guest) guests_.emplace_back(update, reply.page);
+  newcomers.on_sighting(reply.page, reply.version,
+                        copy != nullptr && !is_guest ? &copy->usage : nullptr);
+}
+
+void CachePolicy::dismiss_guests(protocol::Key update, CommitNumber horizon) {
+  std::erase_if(guests_, [&](const auto& guest) {
+    if (guest.first != update) return false;
+    Copy* copy = cache_.find(guest.second);
+    if (copy == nullptr || !copy->tracked()) return true;
+    probe<"copy tracked for one update only">();
+    untrack(guest.second, *copy, horizon);
+    return true;
+  });
+}
+
+void CachePolicy::untrack(PageId page, Copy& copy, CommitNumber horizon) {
+  copy.usage.credit = 0;
+  cache_.newcomers().on_departure(page, copy.version, copy.usage);
+  cache_.untrack(page, copy, horizon);
+  refreshes_.cancel(page);
+}
+
 void CachePolicy::untrack_idle(CommitNumber horizon) {
   for (const PageId page : to_untrack_) {
     Copy& copy = *cache_.find(page);
     if (!std::exchange(copy.usage.to_untrack, false) || !copy.tracked()) continue;
     probe<"copy no longer worth tracking">();
-    copy.usage.credit = 0;
-    cache_.untrack(page, copy, horizon);
-    refreshes_.cancel(page);
+    untrack(page, copy, horizon);
   }
   to_untrack_.clear();
   if (std::exchange(narrows_at_once_, false)) narrow_planned({}, horizon);
@@ -360,6 +406,7 @@ bool CachePolicy::takes_in(const protocol::PageRequest& request, Copy& copy, Tim
 
 Keep CachePolicy::keep_for(const protocol::PageRequest& request, Copy* copy, Time now,
                            bool in_use) {
+  if (request.keep == Keep::no) return Keep::no;
   // A cache that is still filling is likely to be taking in what it will keep.
   const bool filling = cache_.has_room() && are_clustered(request.objects);
   const bool stays = !account_.in_debt() && (filling || (copy == nullptr && !request.part));

@@ -9,6 +9,7 @@ namespace strake::client {
 
 // Decides what each cached copy is worth, from how often it is used and how often it changes:
 //
+//   unlikely to be used again           not tracked, or only until the update that reads it ends
 //   used, and nothing near it changes   retained, so that using it takes no message
 //   used more often than it changes     tracked, and refreshed with fetches that are going anyway
 //   what changes near it is soon read   tracked, and kept whole by the redo that notices carry
@@ -37,6 +38,11 @@ class CachePolicy {
   // Before the copy is outdated, or takes the change's redo.
   void on_change(const protocol::Change& change, Copy& copy, Time now);
   static void on_merge(Copy& copy, Time now);
+  // A reply has brought a page that the cache had no tracked copy of, and gone into `copy`, if any.
+  // `update` has asked for it, unless that is zero.
+  void on_newcomer(const protocol::PageReply& reply, Copy* copy, protocol::Key update);
+  // The update will read no more, so the copies that were tracked only for its sake can go.
+  void dismiss_guests(protocol::Key update, CommitNumber horizon);
   // Once a message has taken effect.
   void untrack_idle(CommitNumber horizon);
 
@@ -44,6 +50,7 @@ class CachePolicy {
   [[nodiscard]] const std::vector<PageId>& wants_redo_in() const {
     return redo_accounts_.in_credit();
   }
+  [[nodiscard]] bool wants_redo_of(PageId page) const { return redo_accounts_.is_in_credit(page); }
   [[nodiscard]] bool is_dependable(PageId page) const {
     return neighbourhoods_.is_dependable(page);
   }
@@ -67,6 +74,7 @@ class CachePolicy {
                                            Time now) const;
   // Says whether the copy is to be narrowed, so that the notice says nothing more about it.
   bool note_strays(const protocol::Change& change, Copy& copy, Time now);
+  void untrack(PageId page, Copy& copy, CommitNumber horizon);
   void add_confirmations(protocol::Fetch& fetch, Time now);
   void plan_to_narrow(PageId page, Usage& usage, Time now);
   void plan_to_narrow_around(PageId page, Time now);
@@ -80,6 +88,7 @@ class CachePolicy {
   std::vector<PageId> to_retain_;
   std::vector<PageId> to_untrack_;
   std::vector<PageId> to_narrow_;
+  std::vector<std::pair<protocol::Key, PageId>> guests_;
   bool narrows_at_once_ = false;
   std::vector<PageId> to_release_;  // The first pages of neighbourhoods.
   bool to_release_all_ = false;

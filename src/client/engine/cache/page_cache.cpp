@@ -209,9 +209,10 @@ void PageCache::keep_only(Copy& copy, ObjectSet kept) {
   advance_generation();
 }
 
-void PageCache::evict(PageId page, const Copy& copy) {
+void PageCache::evict(PageId page, Copy& copy) {
   probe<"page evicted">();
   if (copy.tracked()) evicted_.push_back(page);
+  newcomers_.on_departure(page, copy.version, copy.usage);
   bytes_ -= bookkeeping + copy.image.size();
   copies_.erase(page);
   advance_generation();

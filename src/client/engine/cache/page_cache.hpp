@@ -5,6 +5,7 @@
 
 #include "base/containers.hpp"
 #include "engine/cache/guesses.hpp"
+#include "engine/cache/newcomers.hpp"
 #include "engine/cache/part.hpp"
 #include "model/redo.hpp"
 #include "protocol/replies.hpp"
@@ -42,7 +43,7 @@ class PageCache {
     }
   };
 
-  explicit PageCache(std::size_t capacity) : capacity_(capacity) {}
+  explicit PageCache(std::size_t capacity) : newcomers_(capacity), capacity_(capacity) {}
 
   [[nodiscard]] Copy* find(PageId page) { return find_in(copies_, page); }
   // Starts bringing the copies of many pages into the processor's cache. Each step to an object is
@@ -106,6 +107,12 @@ class PageCache {
   // Whether a guess would push nothing out.
   [[nodiscard]] bool has_room() const { return bytes_ <= room_limit(); }
   [[nodiscard]] Guesses& guesses() { return guesses_; }
+  [[nodiscard]] Newcomers& newcomers() { return newcomers_; }
+  // Whether the page is worth tracking. `copy` is the cache's, if it has one.
+  [[nodiscard]] bool welcomes(PageId page, const Copy* copy) const {
+    return (copy != nullptr && (copy->tracked() || copy->usage.proven)) ||
+           newcomers_.is_welcome(page);
+  }
 
  private:
   static constexpr std::size_t most_warmed = 256;
@@ -123,7 +130,7 @@ class PageCache {
   void shrink(Copy& copy);
   void keep_only(Copy& copy, ObjectSet kept);
   // The caller takes it off the clock.
-  void evict(PageId page, const Copy& copy);
+  void evict(PageId page, Copy& copy);
   void note_resized(Copy& copy, std::size_t old_size);
 
   HashMap<PageId, Copy> copies_;
@@ -134,6 +141,7 @@ class PageCache {
   std::vector<PageId> unconfirmed_;
   protocol::MessageNumber unseen_release_ = 0;  // Of all retained locks. Zero if there is none.
   Guesses guesses_;
+  Newcomers newcomers_;
   std::size_t capacity_;
   std::size_t bytes_ = 0;
   std::uint64_t generation_ = 1;

@@ -34,7 +34,13 @@ protocol::PageRequest FetchPlan::request(protocol::PageObjects wanted,
   const bool whole = (copy != nullptr && copy->was_whole() && copy->tracked()) ||
                      (lacks && guesses_.take_whole_page());
   if (!whole && in_part_.size() < most_in_part) in_part_.push_back(wanted.page);
-  return {.page = wanted.page, .objects = std::move(wanted.objects), .part = !whole};
+  protocol::PageRequest request{wanted.page, std::move(wanted.objects), !whole};
+  // N11: an update could not read the rest of a page that is not tracked.
+  if (!(whole && footprint_.locking) && passes(request.page, copy)) {
+    probe<"page passed the cache by">();
+    request.keep = protocol::Keep::no;
+  }
+  return request;
 }
 
 protocol::PageRequest FetchPlan::for_prefetch(protocol::PageObjects wanted) {
@@ -64,8 +70,9 @@ FetchPlan::Planned FetchPlan::for_read(ObjectId id, PageId page_limit) {
   if (!has && in_part && (copy == nullptr || !copy->was_whole())) complete_parts(plan.pages, page);
   // The rest of the page costs little beside the round trip, while it pushes nothing out.
   const ObjectSet object(serial_of(id));
-  plan.pages.front() = !has && cache_.has_room() ? protocol::PageRequest{page, object}
-                                                 : request({page, object}, copy);
+  plan.pages.front() = !has && cache_.has_room() && !passes(page, copy)
+                           ? protocol::PageRequest{page, object}
+                           : request({page, object}, copy);
   if (has && copy->tracked()) {  // It only confirms or locks.
     if (has_missed_) return plan;
     glancing_ &= copy->usage.credit < 2;

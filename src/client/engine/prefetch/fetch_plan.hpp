@@ -1,5 +1,6 @@
 #pragma once
 #include "engine/cache/page_cache.hpp"
+#include "engine/prefetch/holdings.hpp"
 #include "engine/prefetch/read_ahead.hpp"
 
 namespace strake::client {
@@ -17,8 +18,8 @@ class FetchPlan {
     Requests gaps;        // The few that the cache lacks of what the object refers to.
   };
 
-  FetchPlan(PageCache& cache, const Footprint& footprint)
-      : cache_(cache), footprint_(footprint), guesses_(cache.guesses()) {}
+  FetchPlan(PageCache& cache, const Footprint& footprint, const Wishes& wishes)
+      : cache_(cache), footprint_(footprint), wishes_(wishes), guesses_(cache.guesses()) {}
 
   // For an object that the program is waiting to read.
   [[nodiscard]] Planned for_read(ObjectId id, PageId page_limit);
@@ -36,6 +37,10 @@ class FetchPlan {
  private:
   [[nodiscard]] protocol::PageRequest request(protocol::PageObjects wanted,
                                               const PageCache::Copy* copy);
+  // Whether the page is to pass the cache by. A tree's nodes have rules of their own.
+  [[nodiscard]] bool passes(PageId page, const PageCache::Copy* copy) const {
+    return wishes_.seeker == nullptr && !cache_.welcomes(page, copy);
+  }
   // Nothing, if the cache lacks so many of the references that the server had better follow all.
   [[nodiscard]] std::optional<Requests> gaps_among_references(const Part& part, Serial serial,
                                                               PageId page_limit);
@@ -48,6 +53,7 @@ class FetchPlan {
 
   PageCache& cache_;
   const Footprint& footprint_;
+  const Wishes& wishes_;
   Guesses& guesses_;
   ReadAhead read_ahead_;
   std::vector<PageId> unread_neighbours_;

@@ -33,7 +33,7 @@ Reader::Reader(Client& client, Participant& participant, SerialOrders& orders)
       orders_(orders),
       footprint_(participant.footprint()),
       is_view_(participant.is_view()),
-      plan_(client.cache_, footprint_) {}
+      plan_(client.cache_, footprint_, wishes_) {}
 
 std::optional<Object> Reader::find_slowly(ObjectId id, bool for_update) {
   const Part* seen = is_view_ ? part_of(page_of(id)) : nullptr;

@@ -67,7 +67,7 @@ void Reader::fetch_object(Lock& lock, ObjectId id, bool for_update) {
                        .for_update = for_update,
                        .follow_bytes = follow_bytes,
                        .miss = miss,
-                       .glance = glance && !footprint_.locking,
+                       .glance = glance,
                        .gaps = std::move(gaps),
                        .seeks = seeks()};
   if (follow_bytes > 0 && wishes_.seeker == nullptr) {
@@ -231,7 +231,9 @@ std::size_t Reader::fetch_round(Lock& lock, Requests wanted, const FetchOptions&
     if (calls.empty()) {
       fetch.seeks = options.seeks;
       if (!options.bulk) fetch.upkeep = options.gaps;
-      fetch.keep_followed = !options.glance;
+      const auto is_kept = [](const auto& page) { return page.keep != protocol::Keep::no; };
+      fetch.keep_followed =
+          footprint_.locking || (!options.glance && std::ranges::any_of(fetch.pages, is_kept));
       fetch.follow_bytes = options.bulk ? 0 : options.follow_bytes;
       if (fetch.follow_bytes > 0) fetch.siblings = options.siblings;
     }

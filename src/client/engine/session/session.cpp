@@ -97,6 +97,7 @@ void Session::attach(Footprint& footprint) {
 void Session::detach(Footprint& footprint, bool ended) {
   std::erase(open_, &footprint);
   cache_policy_.note_uses(footprint);
+  cache_policy_.dismiss_guests(footprint.key, horizon_);
   const std::size_t pages = footprint.seen.size() + footprint.holds.size();
   usual_pages_ = std::min(std::max(pages, usual_pages_ * 7 / 8), most_usual_pages);
   cache_policy_.account().on_transaction(pages > 0 && !footprint.fetched);
@@ -186,7 +187,10 @@ PageCache::Copy* Session::tracked_for(const Footprint& update, PageId page) {
 
 bool Session::needs_only_an_exchange(const Footprint& reader, const PageObjects& wanted, Time now) {
   const bool has_had_one = reader.locking ? is_fresh_for(reader, now) : reader.snapshot.has_value();
-  if (has_had_one || !cache_policy_.is_dependable(wanted.page)) return false;
+  if (has_had_one) return false;
+  // Notices bring a view what has changed. An update names it too, so that it is locked.
+  const bool gets_redo = !reader.locking && cache_policy_.wants_redo_of(wanted.page);
+  if (!gets_redo && !cache_policy_.is_dependable(wanted.page)) return false;
   const PageCache::Copy* copy =
       reader.locking ? tracked_for(reader, wanted.page) : cache_.find(wanted.page);
   return copy != nullptr && copy->tracked() && copy->known.contains(wanted.objects) &&
@@ -221,7 +225,11 @@ ClientMessage Session::ask(Request request, std::shared_ptr<Call> call, Footprin
     cache_.advance_generation();
   }
   if (!call->parts.empty()) ++commits_;
+  if (const auto* commit = std::get_if<Commit>(&request)) {
+    cache_policy_.dismiss_guests(commit->key, horizon_);
+  }
   call->sent = asked_ = now;
+  call->ping = std::holds_alternative<Ping>(request);
   call->expected = std::visit(ExpectedReply{}, request).index();
   ClientMessage message = compose(std::move(request), asker, now);
   if (asker != nullptr && std::holds_alternative<Commit>(message.request)) {
@@ -259,7 +267,9 @@ Time Session::next_tick() const {
 // Pings give both ends something to hear.
 Time Session::next_ping() const {
   const Time heartbeat = asked_ + session_lease_ / 8;
-  return used_lease_ ? std::min(heartbeat, renewal_asked_ + read_lease_ * 2 / 3) : heartbeat;
+  // The later the read lease is renewed, the likelier it is that a request does so for nothing.
+  const Duration margin = std::min(read_lease_ / 8 + 2 * ping_trip_, read_lease_ / 3);
+  return used_lease_ ? std::min(heartbeat, renewal_asked_ + read_lease_ - margin) : heartbeat;
 }
 
 ClientMessage Session::compose(Request request, Footprint* asker, Time now) {
@@ -310,6 +320,7 @@ void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
   if (reader.locking && !reader.known && reader.begin.reserved.empty())
     reader.begin.expected = habits_.expected();
   call.bulk = fetch.bulk;
+  call.update = reader.locking ? reader.key : 0;
   call.owed = fetch.pages;
   call.aimed = fetch.aims_at_leaf();
   if (call.aimed) {

@@ -29,7 +29,9 @@ struct Call {
   std::vector<protocol::PageRequest> owed;
   Miss miss = Miss::first;  // That its references are followed from.
   std::size_t gaps = 0;  // This many of its upkeep, from the first, are its transaction's guesses.
+  protocol::Key update = 0;  // Whose fetch it is, unless it is a view's.
   bool bulk = false;
+  bool ping = false;
   bool aimed = false;  // The server chooses its pages.
 
   std::vector<Redo> parts;  // A Commit's.
@@ -164,9 +166,11 @@ class Session {
   void trade_headers(std::span<const PageId> leaves, protocol::MessageNumber seen);
   void take_pages(protocol::Pages& reply, Call& call, Time now);
   void note_busy_nodes(const protocol::Pages& reply, Time now);
-  void take_extras(const protocol::Pages& reply, Miss miss, Time now);
+  void take_extras(const protocol::Pages& reply, const Call& call, Time now);
   // Gives the copy that the reply went into, if any. Otherwise it leaves the reply in `base`.
-  PageCache::Copy* take_page(const protocol::PageReply& reply, Part& base, Time now);
+  // `update` is as for CachePolicy::on_newcomer().
+  PageCache::Copy* take_page(const protocol::PageReply& reply, Part& base, protocol::Key update,
+                             Time now);
   void finish(protocol::Answer answer, protocol::MessageNumber seen, Time now);
   [[nodiscard]] Footprint* find(protocol::Key key) const;
 
@@ -189,7 +193,8 @@ class Session {
   Time asked_;  // When the newest request was sent.
   Time renewal_asked_;
   Time retained_until_;
-  bool used_lease_ = false;  // Since it was last renewed.
+  Duration ping_trip_ = read_lease_;  // What the last answer to a Ping took.
+  bool used_lease_ = false;           // Since it was last renewed.
 
   protocol::MessageNumber sent_ = 0;
   protocol::MessageNumber received_ = 0;

@@ -202,6 +202,7 @@ void Session::trade_headers(std::span<const PageId> leaves, MessageNumber seen) 
 void Session::finish(Answer answer, MessageNumber seen, Time now) {
   Call& call = call_for(answer);
   call.answered = now;
+  if (call.ping) ping_trip_ = now - call.sent;
   note_reply(call, seen);
   answered_ = std::max(answered_, answer.request);
   fresh_until_ = now + std::max(fresh_for, now - call.sent);
@@ -240,7 +241,7 @@ void Session::take_pages(Pages& reply, Call& call, Time now) {
       withheld.push_back(std::move(call.owed[i]));
       continue;
     }
-    const PageCache::Copy* copy = take_page(page, base, now);
+    const PageCache::Copy* copy = take_page(page, base, call.update, now);
     const Part& result = copy != nullptr ? static_cast<const Part&>(*copy) : base;
     page.content = result.image;
     page.covers = result.known;
@@ -248,14 +249,14 @@ void Session::take_pages(Pages& reply, Call& call, Time now) {
   }
   call.owed = std::move(withheld);
   for (std::size_t i = 0; const PageReply& page : reply.upkeep) {
-    PageCache::Copy* copy = take_page(page, base_of(page), now);
+    PageCache::Copy* copy = take_page(page, base_of(page), 0, now);
     if (i++ >= call.gaps) continue;
     cache_.guesses().note_followed(Miss::gap, Guesses::bytes_for_a_page + page.content.size());
     if (copy != nullptr) copy->usage.guessed = Miss::gap;
   }
   if (next != call.bases.end()) throw Malformed("it has fewer pages than were asked for");
   page_limit_ = reply.page_limit;
-  take_extras(reply, call.miss, now);
+  take_extras(reply, call, now);
 }
 
 void Session::note_busy_nodes(const Pages& reply, Time now) {
@@ -270,23 +271,23 @@ void Session::note_busy_nodes(const Pages& reply, Time now) {
   }
 }
 
-void Session::take_extras(const Pages& reply, Miss miss, Time now) {
+void Session::take_extras(const Pages& reply, const Call& call, Time now) {
   for (const PageReply& page : reply.reached) {
     Part none;
-    if (page.standing != Standing::untracked) take_page(page, none, now);
+    if (page.standing != Standing::untracked) take_page(page, none, 0, now);
   }
   for (const PageReply& page : reply.followed) {
-    cache_.guesses().note_followed(miss, page.content.size());
+    cache_.guesses().note_followed(call.miss, page.content.size());
     const PageCache::Copy* before = cache_.find(page.page);
     const bool is_news =
         before == nullptr || !before->tracked() || !before->known.contains(page.covers);
     Part none;
-    PageCache::Copy* copy = is_news ? take_page(page, none, now) : nullptr;
-    if (copy != nullptr) copy->usage.guessed = miss;
+    PageCache::Copy* copy = is_news ? take_page(page, none, call.update, now) : nullptr;
+    if (copy != nullptr) copy->usage.guessed = call.miss;
   }
 }
 
-PageCache::Copy* Session::take_page(const PageReply& reply, Part& base, Time now) {
+PageCache::Copy* Session::take_page(const PageReply& reply, Part& base, Key update, Time now) {
   if (!reply.content.whole()) {
     base = Part::whole(reply.content);
     return nullptr;
@@ -299,7 +300,10 @@ PageCache::Copy* Session::take_page(const PageReply& reply, Part& base, Time now
   // N9: a part that is not tracked stays private to its transaction.
   const bool tracked =
       reply.standing == Standing::unretained || reply.standing == Standing::retained;
+  const PageCache::Copy* before = cache_.find(reply.page);
+  const bool is_newcomer = before == nullptr || !before->tracked();
   PageCache::Copy* copy = tracked ? cache_.merge(reply, base) : nullptr;
+  if (is_newcomer && !reply.covers.empty()) cache_policy_.on_newcomer(reply, copy, update);
   if (copy != nullptr) {
     CachePolicy::on_merge(*copy, now);
   } else if (!reply.covers.empty()) {

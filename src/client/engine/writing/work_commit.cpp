@@ -60,7 +60,8 @@ void Work::foresee(Lock& lock, Call& commit) {
   decltype(commit.foreseen) pages;
   auto changes = std::views::join(std::views::transform(commit.parts, &Redo::pages));
   for (const PageRedo& redo : changes) {
-    if (const auto* copy = client_.cache_.find(redo.page)) pages[redo.page].first = copy->image;
+    const auto* copy = client_.cache_.find(redo.page);
+    if (copy != nullptr && copy->tracked()) pages[redo.page].first = copy->image;
   }
   lock.unlock();
   try {
