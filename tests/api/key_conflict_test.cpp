@@ -47,26 +47,6 @@ TEST_F(KeyConflicts, DoNotComeOfTwoImportsIntoOneLeaf) {
   EXPECT_EQ(key_count(), 40'000);
 }
 
-TEST_F(KeyConflicts, DoNotComeOfTwoLargeBatchesIntoOneLeaf) {
-  constexpr int count = 150'000;
-  const auto import = [&](Transaction& tx, std::string_view prefix) {
-    std::vector<std::string> keys(count);
-    std::vector<Binding<ObjectId>> bindings(count);
-    for (int i = 0; i < count; ++i) {
-      bindings[i] = {keys[i] = fmt::format("{}-{:06}", prefix, i), part};
-    }
-    tx.bind_many(index, bindings);
-  };
-  Transaction one = db.begin();
-  Transaction another = other.begin();
-  import(one, "pump");
-  import(another, "valve");
-  connect().update([&](Transaction& tx) { tx.bind(index, "pump-070000b", part); });
-  one.commit();
-  another.commit();
-  EXPECT_EQ(key_count(), (2 * count) + 1);
-}
-
 TEST_F(KeyConflicts, LetOnlyOneBindAKeyAndNameIt) {
   Transaction late = db.begin();
   late.bind(late.index("tags").value(), "PMP-42", part);

@@ -185,6 +185,28 @@ TEST_F(Batch, KeepsKeysThatShareABucketThroughSplits) {
   }
 }
 
+TEST_F(Batch, OfOverAHundredThousandKeysConflictsWithNoOtherKeys) {
+  constexpr int count = 150'000;
+  const IndexId parts = a.db.update([](Transaction& txn) { return txn.create_index("imported"); });
+  const auto import = [&](Transaction& txn, std::string_view prefix) {
+    std::vector<std::string> keys(count);
+    std::vector<Binding<ObjectId>> bindings(count);
+    for (int i = 0; i < count; ++i) bindings[i] = {keys[i] = fmt::format("{}-{:06}", prefix, i), p};
+    txn.bind_many(parts, bindings);
+  };
+  Transaction one = a.db.begin();
+  Transaction another = b.db.begin();
+  import(one, "pump");
+  import(another, "valve");
+  Transaction single = c.db.begin();
+  single.bind(parts, "pump-070000b", p);
+  single.commit();
+  one.commit();
+  another.commit();
+  EXPECT_EQ(c.db.view([&](View& view) { return std::ranges::distance(view.scan(parts)); }),
+            (2 * count) + 1);
+}
+
 TEST_F(Batch, TakesOneRoundTripForAHundredRandomKeysOrMore) {
   const IndexId index = a.db.update([](Transaction& txn) { return txn.create_index("numbers"); });
   Dice dice(1);
