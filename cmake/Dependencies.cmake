@@ -2,6 +2,7 @@ find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(Threads REQUIRED)
+find_library(STRAKE_ZSTD zstd REQUIRED)
 
 if(STRAKE_PROGRAMS)
   find_package(CLI11 2 REQUIRED)

@@ -21,6 +21,9 @@ find_package(OpenSSL 3)
 if(NOT OpenSSL_FOUND)
   message(FATAL_ERROR "Set OPENSSL_ROOT_DIR to an OpenSSL 3 for 64-bit Windows: see docs/install.md")
 endif()
+# Zstandard is installed in the same folders as OpenSSL.
+find_library(STRAKE_ZSTD zstd.lib PATHS ${OPENSSL_INCLUDE_DIR}/../lib REQUIRED NO_CMAKE_FIND_ROOT_PATH)
+include_directories(SYSTEM ${OPENSSL_INCLUDE_DIR})
 
 # With completion ports, Asio could not hand a socket over to the client's own watcher.
 add_compile_definitions(FMT_HEADER_ONLY BOOST_ASIO_DISABLE_IOCP BOOST_SYSTEM_USE_UTF8
@@ -58,6 +61,6 @@ target_link_libraries(stock PRIVATE Strake::client)
 
 file(GLOB openssl_libraries ${OPENSSL_INCLUDE_DIR}/../bin/lib*-3-x64.dll)
 install(TARGETS strake_shared)
-install(FILES ${openssl_libraries} TYPE BIN)
+install(FILES ${openssl_libraries} ${OPENSSL_INCLUDE_DIR}/../bin/zstd.dll TYPE BIN)
 install(FILES ${header} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/strake)
 install(FILES ${PROJECT_BINARY_DIR}/strake.def TYPE LIB)

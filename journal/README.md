@@ -195,3 +195,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 200 [Readers on a standby](200-readers-on-a-standby.md)
 - 205 [Forged large objects](205-forged-large-objects.md)
 - 206 [The administrator's day](206-the-administrators-day.md)
+- 207 [Compressing on slow links](207-compressing-on-slow-links.md)

@@ -9,7 +9,7 @@ struct Counters {
   std::uint64_t page_misses = 0;  // Pages asked of the server, if only to confirm or lock them.
   std::uint64_t messages_sent = 0;
   std::uint64_t messages_received = 0;
-  std::uint64_t bytes_received = 0;
+  std::uint64_t bytes_received = 0;  // As they crossed the link, which may be compressed.
   std::uint64_t callbacks = 0;
   std::uint64_t sessions = 0;
   std::uint64_t cached_bytes = 0;

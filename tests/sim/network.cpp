@@ -13,8 +13,13 @@ void Connection::send(Direction direction, Packet packet) {
   Pipe& pipe = pipes_[direction];
   if (pipe.severed) return;
   pipe.severed = packet.kind == Packet::Kind::close;
+  const Duration now = route_.scheduler_.now();
+  pipe.busy_until = std::max(pipe.busy_until, now) +
+                    route_.each_byte * static_cast<std::int64_t>(packet.frame.size());
   pipe.packets.push_back(std::move(packet));
-  deliver_after(direction, route_.scheduler_.dice().scale(route_.least_delay, route_.most_delay));
+  deliver_after(direction,
+                pipe.busy_until - now +
+                    route_.scheduler_.dice().scale(route_.least_delay, route_.most_delay));
 }
 
 void Connection::sever(Direction direction, bool tell) {

@@ -37,6 +37,7 @@ class Connection {
     std::deque<Packet> packets;
     std::size_t held = 0;
     std::size_t frames_delivered = 0;
+    Duration busy_until{};
     bool severed = false;
   };
 
@@ -67,7 +68,8 @@ class Route {
   // Each packet takes between these.
   Duration least_delay = 100us;
   Duration most_delay = 100us;
-  Action on_heard;  // The server has got a frame.
+  Duration each_byte{};  // It also waits for its bytes, and for those ahead of it.
+  Action on_heard;       // The server has got a frame.
 
  private:
   friend class Connection;

@@ -11,6 +11,7 @@
 #include "engine/client_lock.hpp"
 #include "engine/connection/failure_detector.hpp"
 #include "engine/connection/link.hpp"
+#include "engine/connection/link_speed.hpp"
 #include "engine/connection/pace.hpp"
 #include "engine/connection/search.hpp"
 #include "engine/connection/waiters.hpp"
@@ -133,6 +134,7 @@ class Client final : private Link::Listener {
     HashSet<protocol::Key> claims;
     Feeds feeds;
     FailureDetector failure_detector;
+    LinkSpeed speed{};
   };
 
   void on_connected(Link::Attempt attempt) override;
@@ -146,6 +148,8 @@ class Client final : private Link::Listener {
   void take(Link::Attempt attempt, protocol::ServerFrame frame) STRAKE_REQUIRES(client_mutex);
   void take(protocol::ServerMessage message) STRAKE_REQUIRES(client_mutex);
   void welcome(Link::Attempt attempt, const protocol::Welcome& welcome)
+      STRAKE_REQUIRES(client_mutex);
+  void note_speed(const protocol::ServerFrame& frame, std::size_t bytes, Time arrived)
       STRAKE_REQUIRES(client_mutex);
   void mind_bells() STRAKE_REQUIRES(client_mutex);
   void plan_ticks() STRAKE_REQUIRES(client_mutex);

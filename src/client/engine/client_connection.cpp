@@ -7,6 +7,7 @@
 #include "base/probe.hpp"
 #include "engine/client.hpp"
 #include "engine/watcher.hpp"
+#include "protocol/packing.hpp"
 
 namespace strake::client {
 
@@ -45,8 +46,11 @@ void Client::on_frame(Link::Attempt attempt, Bytes frame) {
   try {
     // Only notices have Buffers of their own, and nothing keeps a notice.
     auto decoded = decode<protocol::ServerFrame>(Decoder::borrowing(frame));
+    const Time arrived = frame.size() >= LinkSpeed::least_bytes ? now() : never;
+    protocol::unpack(decoded);
     lock.lock();
     if (!heeds(attempt) || broken_) return;
+    if (arrived != never && is_session(attempt)) note_speed(decoded, frame.size(), arrived);
     ++counters_.messages_received;
     counters_.bytes_received += frame.size();
     const bool concerns_watches = !watchers_with_bells_.empty() && may_concern_watches(decoded);
@@ -161,6 +165,14 @@ bool Client::has_used_primary() {
 
 void Client::require_more_than_views() const {
   if (settings_.prefers_standby) protocol::only_reads().raise();
+}
+
+void Client::note_speed(const protocol::ServerFrame& frame, std::size_t bytes, Time arrived) {
+  const auto* message = std::get_if<protocol::ServerMessage>(&frame);
+  if (message == nullptr || message->answers.empty()) return;
+  const protocol::Answer& answer = message->answers.back();
+  if (!std::holds_alternative<protocol::Pages>(answer.reply)) return;
+  current_->speed.note(bytes, current_->session.asked_at(answer) + pace_.round_trip(), arrived);
 }
 
 void Client::mind_bells() {

@@ -72,7 +72,9 @@ void Client::ask(protocol::Request request, const std::shared_ptr<Call>& call, F
     call->reply = std::move(*refusal);
     return;
   }
-  if (const auto* fetch = std::get_if<protocol::Fetch>(&request)) {
+  if (auto* fetch = std::get_if<protocol::Fetch>(&request)) {
+    // Compressing gives way to the server's other work, so a fetch that takes locks goes without.
+    fetch->pack = current_->speed.is_slow(pace_.round_trip()) && (fetch->bulk || !asker->locking);
     counters_.page_misses += fetch->pages.size();
   }
   call->round = counters_.round_trips + 1;

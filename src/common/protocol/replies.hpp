@@ -43,6 +43,7 @@ struct Pages {
   bool cut_short = false;           // The leads went on beyond `reach_bytes`.
   PageId page_limit = 0;            // No page from here on has been handed out.
   std::optional<Excerpt> excerpt;
+  std::optional<Buffer> packed{};  // The contents, compressed, in place of their own: packing.hpp.
 };
 
 struct PageList {

@@ -141,6 +141,7 @@ struct Fetch {
   // The first pages of neighbourhoods. Their notices are to carry their redo, from this reply on.
   std::vector<PageId> with_redo;
   std::optional<Descent> descent;
+  bool pack = false;  // The link is slow, so a large reply is welcome compressed.
 
   [[nodiscard]] bool aims_at_leaf() const { return descent && descent->keys == 0; }
 };

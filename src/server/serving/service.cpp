@@ -34,8 +34,8 @@ class Service::State {
         core_(settings, store, visible_, copies_, host.now()),
         gate_(core_, host, host_services),
         images_{settings.waiting_image_bytes},
-        dependencies_{store,  host, host_services, copies_, core_.traffic(), core_.page_limit(),
-                      images_} {
+        dependencies_{store,   host,    host_services, copies_, core_.traffic(), core_.page_limit(),
+                      images_, packing_} {
     if (!settings.on_standby) return;
     confirmations_.emplace(
         visible_commit(), [&host] { host.ask_primary(); },
@@ -92,6 +92,7 @@ class Service::State {
   core::Core core_;
   CoreGate gate_;
   ImageRoom images_;
+  PackingBudget packing_;
   alignas(64) const Dependencies dependencies_;
   std::optional<Confirmations> confirmations_;
 };

@@ -52,6 +52,7 @@ struct Job {
     scan,     // A bulk fetch, which gives way to all else.
     inquiry,  // A verdict or the status, which must not wait behind a sick page file.
     reply_maker,
+    packing,  // It compresses a reply, and gives way to all else.
   };
   // Thrown by a turn, which will have the whole job run again.
   struct Postponed : std::exception {};

@@ -4,6 +4,7 @@
 
 #include "base/probe.hpp"
 #include "core/parts.hpp"
+#include "protocol/packing.hpp"
 #include "serving/gather.hpp"
 
 namespace strake::serving {
@@ -131,7 +132,7 @@ bool Session::try_finish(const PendingReply& pending_reply, Time began) {
   core::Traffic& traffic = dependencies_.traffic;
   (gathering.fetch.bulk ? traffic.fetch_scan : traffic.fetch_memory)
       .add(dependencies_.host.now() - began);
-  finish_pending_reply(pending_reply, std::move(*reply));
+  finish_fetch(pending_reply, std::move(*reply));
   return true;
 }
 
@@ -163,7 +164,39 @@ void Session::finish_on_disk(const PendingReply& pending_reply, const Job::Turn&
   }
   core::Traffic& traffic = dependencies_.traffic;
   (bulk ? traffic.fetch_scan : traffic.fetch_disk).add(dependencies_.host.now() - began);
+  finish_fetch(pending_reply, std::move(reply));
+}
+
+void Session::finish_fetch(const PendingReply& pending_reply, protocol::Reply&& reply) {
+  const bool wanted = std::get<Gathering>(pending_reply.work).fetch.pack;
+  auto* pages = wanted ? std::get_if<protocol::Pages>(&reply) : nullptr;
+  if (pages != nullptr && may_pack(*pages))
+    return pack_and_finish(pending_reply, std::move(*pages));
   finish_pending_reply(pending_reply, std::move(reply));
+}
+
+bool Session::may_pack(const protocol::Pages& pages) {
+  if (!protocol::is_worth_packing(pages)) return false;
+  if (const Latched latched(latch_); !backoff_.take_turn()) return false;
+  return dependencies_.packing.begin(dependencies_.host.now());
+}
+
+void Session::pack_and_finish(const PendingReply& pending_reply, protocol::Pages pages) {
+  probe<"reply compressed">();
+  const Time began = dependencies_.host.now();
+  Buffer contents = protocol::take_contents(pages);
+  auto pack = [self = shared_from_this(), pending_reply, pages = std::move(pages),
+               contents = std::move(contents), began](const Job::Turn& /*unused*/) mutable {
+    pages.packed = protocol::compress(contents);
+    self->dependencies_.packing.end(began, self->dependencies_.host.now());
+    {
+      const Latched latched(self->latch_);
+      self->backoff_.note(contents.size(), pages.packed->size());
+    }
+    self->finish_pending_reply(pending_reply, std::move(pages));
+    self->wake();
+  };
+  dependencies_.host.defer({.kind = Job::Kind::packing, .run = std::move(pack)});
 }
 
 void Session::finish_pending_reply(const PendingReply& pending_reply, protocol::Reply reply) {

@@ -1,6 +1,7 @@
 #pragma once
 #include "core/sessions/session.hpp"
 #include "serving/disk_access.hpp"
+#include "serving/packing_limits.hpp"
 #include "serving/service.hpp"
 
 namespace strake::core {
@@ -18,6 +19,7 @@ struct Dependencies {
   core::Traffic& traffic;
   const std::atomic<PageId>& page_limit;
   ImageRoom& images;
+  PackingBudget& packing;
 };
 
 // Turns what is in one client's mailbox into messages, on whichever thread has a reason to.
@@ -66,6 +68,10 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   // What `make()` gives, or else the failure that it throws.
   template <class Make>
   [[nodiscard]] std::invoke_result_t<Make> or_failure(Make make) const;
+  // Finishes it, on another thread if the reply is to be compressed first.
+  void finish_fetch(const coherence::PendingReply& pending_reply, protocol::Reply&& reply);
+  [[nodiscard]] bool may_pack(const protocol::Pages& pages);
+  void pack_and_finish(const coherence::PendingReply& pending_reply, protocol::Pages pages);
   void finish_pending_reply(const coherence::PendingReply& pending_reply, protocol::Reply reply);
   void track(const coherence::Gathering& gathering, protocol::Pages& pages) STRAKE_REQUIRES(latch_);
   void send(protocol::ServerMessage message) STRAKE_REQUIRES(latch_);
@@ -83,6 +89,7 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   unsigned pending_replies_ STRAKE_GUARDED_BY(latch_) = 0;
   std::vector<PageId> with_redo_ STRAKE_GUARDED_BY(latch_);  // As its last fetch said.
   Time redo_until_ STRAKE_GUARDED_BY(latch_);
+  PackingBackoff backoff_ STRAKE_GUARDED_BY(latch_);
 };
 
 }  // namespace strake::serving

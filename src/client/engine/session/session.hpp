@@ -128,6 +128,10 @@ class Session {
   void note_waiting(protocol::MessageNumber message, Time when);
   // The link has carried more of a message from the server, which may be any call's reply.
   void note_receiving(Time when);
+  // When the request was sent. Throws Malformed.
+  [[nodiscard]] Time asked_at(const protocol::Answer& answer) const {
+    return call_for(answer).sent;
+  }
   [[nodiscard]] bool awaits_answers() const { return !calls_.empty(); }
   [[nodiscard]] bool silent(Time now) const { return now - heard_ >= session_lease_; }
   [[nodiscard]] const protocol::Witness& witness() const { return witness_; }

@@ -10,6 +10,7 @@ constexpr std::size_t urgent_threads = 32;
 constexpr std::size_t inquiry_threads = 16;
 constexpr std::size_t old_view_threads = 16;
 constexpr std::size_t fewest_bulk_threads = 4;
+constexpr std::size_t packing_threads = 2;  // They never wait, and have a budget of one CPU.
 constexpr Duration between_samples = std::chrono::seconds(1);
 
 }  // namespace
@@ -20,10 +21,12 @@ Readers::Readers(Store& store)
       inquiries_({"strake-ask", inquiry_threads}),
       old_({"strake-view", old_view_threads}),
       bulk_({"strake-scan", std::max(fewest_bulk_threads, net::cpu_share() / 2),
-             Priority::background}) {}
+             Priority::background}),
+      packing_({"strake-pack", packing_threads, Priority::background}) {}
 
 void Readers::post(serving::Job job) {
   const auto shared = std::make_shared<const serving::Job>(std::move(job));
+  if (shared->kind == Kind::packing) return post(packing_, shared, nullptr);
   const bool bulk = shared->kind == Kind::scan;
   if (bulk || (shared->kind == Kind::fetch && is_old(shared->state))) {
     const Time due = ViewPace::due_for(std::max<std::size_t>(shared->pages, 1), bulk);
@@ -65,7 +68,7 @@ bool Readers::is_old(CommitNumber state) {
 
 void Readers::stop() {
   pace_.stop();
-  for (Lane* lane : {&urgent_, &inquiries_, &old_, &bulk_}) lane->pool.stop();
+  for (Lane* lane : {&urgent_, &inquiries_, &old_, &bulk_, &packing_}) lane->pool.stop();
 }
 
 }  // namespace strake::server

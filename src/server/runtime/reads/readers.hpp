@@ -47,6 +47,7 @@ class Readers {
   Lane inquiries_;  // For verdicts and the status, which must not wait for a sick page file.
   Lane old_;
   Lane bulk_;
+  Lane packing_;
 };
 
 }  // namespace strake::server
