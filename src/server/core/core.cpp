@@ -431,7 +431,8 @@ void Core::on_forced(Forced forced, Time now) {
   core.committer.on_forced(std::move(forced), now);
   core.account_changer.on_forced(through);
   core.tell_store_of_views(now);
-  core.settle(now);
+  // Those that now get the freed locks may have queues behind them, so their replies go first.
+  core.sessions.wake_first([&] { core.settle(now); });
 }
 
 void Core::change_accounts(AccountRecord record, std::function<void(Admission)> done, Time now) {

@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <vector>
@@ -49,6 +50,13 @@ class Sessions {
   void reply_to_inquiry(Requester requester, coherence::ReplyMaker reply_maker);
   // Has the session respond once the present event is over.
   void wake(const Session& session);
+  // Those that `event` wakes go before those that have been woken already.
+  template <class Event>
+  void wake_first(Event event) {
+    const std::ptrdiff_t earlier = std::ssize(woken_);
+    event();
+    std::rotate(woken_.begin(), woken_.begin() + earlier, woken_.end());
+  }
   [[nodiscard]] Woken take_woken();
 
  private:
