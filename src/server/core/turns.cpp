@@ -16,8 +16,11 @@ ObjectSet to_lock_for_writing(const Exchange& exchange, Transaction& transaction
   for_each_id(request.page, core.contested.among(request.page, request.objects), [&](ObjectId id) {
     if (std::ranges::count(transaction.contested, id) == 0) transaction.contested.push_back(id);
   });
-  ObjectSet turns = core.contested.turns_for(session.id, request.page, request.objects, now);
-  if (!turns.empty()) probe<"turn taken at a contested object">();
+  ObjectSet turns = core.contested.turns_for(session.id, request.page, request.objects,
+                                             transaction.retries > 0, now);
+  if (turns.empty()) return turns;
+  probe<"turn taken at a contested object">();
+  transaction.guessed_writes[request.page].add(turns);
   return turns;
 }
 
@@ -42,7 +45,7 @@ void reserve(const Exchange& exchange, Transaction& transaction,
     // An X lock that could never be used must not overrule a claim's holder.
     if (!exchange.core.claims.obstacle(transaction.session, page, written))
       lock.write.objects = std::move(written);
-    if (!lock.write.empty()) transaction.reserved_writes[page] = lock.write.objects;
+    if (!lock.write.empty()) transaction.guessed_writes[page] = lock.write.objects;
     step.wanted.push_back({Granule::of(page), std::move(lock)});
   }
   transaction.reserved =
@@ -50,8 +53,8 @@ void reserve(const Exchange& exchange, Transaction& transaction,
 }
 
 void give_up_unused_writes(Parts& core, Transaction& transaction) {
-  if (transaction.reserved_writes.empty()) return;
-  auto unused = std::exchange(transaction.reserved_writes, {});
+  if (transaction.guessed_writes.empty()) return;
+  auto unused = std::exchange(transaction.guessed_writes, {});
   transaction.for_each_page([&](const PageRedo& redo) {
     if (ObjectSet* objects = find_in(unused, redo.page))
       *objects = objects->without(redo.changed());
@@ -70,8 +73,9 @@ void learn_from_end(Parts& core, const Transaction& transaction, Time now) {
     if (!core.contested.has_any(redo.page)) return;
     const ObjectSet written = core.contested.among(redo.page, redo.objects);
     if (written.empty()) return;
-    core.contested.note_writes(session, redo.page, written, now);
-    for_each_id(redo.page, core.contested.turns_for(session, redo.page, written, now),
+    core.contested.note_writes(session, redo.page, written, transaction.retries > 0, now);
+    for_each_id(redo.page,
+                core.contested.turns_for(session, redo.page, written, /*is_rerun=*/false, now),
                 [&](ObjectId id) { transaction.owner.mailbox().post_contested(id); });
     for_each_id(redo.page, written, [&](ObjectId id) { std::erase(only_read, id); });
   });

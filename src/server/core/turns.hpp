@@ -17,7 +17,7 @@ void queue_rerun(Parts& core, Transaction& transaction, ObjectId last_loss, Time
 void reserve(const Exchange& exchange, Transaction& transaction,
              std::vector<protocol::Reserved> reserved);
 
-// For a rerun whose commit has come. What it reserved and has not changed must overrule no reader.
+// For an update whose commit has come. A write lock that was a wrong guess must hold up nobody.
 void give_up_unused_writes(Parts& core, Transaction& transaction);
 
 // The transaction's client has asked to commit it, or has given it up.

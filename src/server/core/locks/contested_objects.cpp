@@ -7,11 +7,12 @@
 namespace strake::core {
 namespace {
 
-// One loss may be chance. A mere reader's turn delays everyone behind it, so it weighs more than a
-// write.
-constexpr int enough_evidence = 2;
-constexpr int most_evidence = 16;
-constexpr int mere_reader_cost = 2;
+// One loss may be chance.
+constexpr int enough_losses = 2;
+// A mere reader's turn has it wait for the whole queue, so a wrong guess weighs more than a right
+// one.
+constexpr int wrong_guess_cost = 2;
+constexpr int most_credit = 14;
 constexpr std::size_t most_writers = 4096;
 
 // Calls `each(Serial, record)` for those of the page's `serials` that have a record.
@@ -36,7 +37,7 @@ void ContestedObjects::note_loss(SessionId session, ObjectId id, Time now) {
   Record& record = objects_[id];
   pages_.insert(page_of(id));
   if (record.until <= now) record = {};
-  record.evidence = std::min(record.evidence + 1, most_evidence);
+  record.losses = std::min(record.losses + 1, enough_losses);
   record.until = now + memory;
   record.add_writer(session);
 }
@@ -49,10 +50,10 @@ ObjectSet ContestedObjects::among(PageId page, const ObjectSet& objects) const {
 }
 
 ObjectSet ContestedObjects::turns_for(SessionId session, PageId page, const ObjectSet& objects,
-                                      Time now) const {
+                                      bool is_rerun, Time now) const {
   ObjectSet turns;
   for_each_record(objects_, page, objects, [&](Serial serial, const Record& record) {
-    if (record.evidence >= enough_evidence && now < record.until &&
+    if (record.losses >= enough_losses && now < record.until && (is_rerun || record.credit >= 0) &&
         record.writers.contains(session)) {
       turns.add(serial);
     }
@@ -61,11 +62,12 @@ ObjectSet ContestedObjects::turns_for(SessionId session, PageId page, const Obje
 }
 
 void ContestedObjects::note_writes(SessionId session, PageId page, const ObjectSet& objects,
-                                   Time now) {
+                                   bool is_rerun, Time now) {
   for_each_record(objects_, page, objects, [&](Serial /*serial*/, Record& record) {
+    if (!is_rerun && record.writers.contains(session))
+      record.credit = std::min(record.credit + 1, most_credit);
     record.add_writer(session);
-    if (record.evidence < enough_evidence || record.until <= now) return;
-    record.evidence = std::min(record.evidence + 1, most_evidence);
+    if (record.losses < enough_losses || record.until <= now) return;
     if (std::exchange(record.last_writer, session) != session) record.until = now + memory;
   });
 }
@@ -76,7 +78,7 @@ void ContestedObjects::note_mere_read(SessionId session, ObjectId object) {
   Record& record = found->second;
   if (record.writers.erase(session) == 0) return;
   probe<"contested object merely read">();
-  record.evidence = std::max(record.evidence - mere_reader_cost, 0);
+  record.credit = std::max(record.credit - wrong_guess_cost, -most_credit);
 }
 
 void ContestedObjects::forget_calm(Time now) {

@@ -13,8 +13,9 @@ namespace strake::core {
 // 2. It stays so while different sessions read it and go on to write it.
 // 3. Only a session that wrote the object when it last used it takes turns. So mere readers never
 //    join the writers' queue, however long a backlog makes it.
-// 4. Each writer that then merely reads counts against the contest, which so ends at an object that
-//    is mostly read.
+// 4. That is a guess, which is scored whether or not it was acted on. Where it is often wrong, as
+// at
+//    an object that everyone reads and now and then writes, only reruns take turns.
 class ContestedObjects {
  public:
   // How long an object is remembered after the last sign of a contest.
@@ -28,9 +29,10 @@ class ContestedObjects {
   [[nodiscard]] ObjectSet among(PageId page, const ObjectSet& objects) const;
   // Those of `objects` that the session should lock for writing as it reads them.
   [[nodiscard]] ObjectSet turns_for(SessionId session, PageId page, const ObjectSet& objects,
-                                    Time now) const;
+                                    bool is_rerun, Time now) const;
   // An update has asked to commit changes to these.
-  void note_writes(SessionId session, PageId page, const ObjectSet& objects, Time now);
+  void note_writes(SessionId session, PageId page, const ObjectSet& objects, bool is_rerun,
+                   Time now);
   // An update that fetched the object has finished without writing it.
   void note_mere_read(SessionId session, ObjectId object);
 
@@ -40,7 +42,8 @@ class ContestedObjects {
 
  private:
   struct Record {
-    int evidence = 0;  // That its readers go on to write it.
+    int losses = 0;
+    int credit = 0;  // Of the guess that its last writers will write it again.
     Time until;
     SessionId last_writer = 0;
     HashSet<SessionId> writers;

@@ -108,7 +108,7 @@ struct Transaction : Locker {
   std::vector<Key> outer;  // Its session's updates that cannot go on until it has ended.
 
   std::vector<ObjectId> contested;  // What it has fetched of the objects that others have lost.
-  HashMap<PageId, ObjectSet> reserved_writes;
+  HashMap<PageId, ObjectSet> guessed_writes;  // Locked for a reservation or a turn.
   // What it locks only because it is likely to read it. Its client relies on none of these locks.
   std::vector<protocol::PageObjects> expected;
 
