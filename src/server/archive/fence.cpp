@@ -122,11 +122,11 @@ bool has_writer(const Directory& folder) {
          PrivateFile(folder, archive_end_name, O_RDONLY).locked_elsewhere();
 }
 
-void replace_by_copy(const Directory& folder, const std::string& name) {
+void replace_by_copy(const Directory& folder, const std::string& name, std::uint64_t most) {
   const PrivateFile old(folder, name, O_RDONLY);
   replace_file(folder, name, [&](const PrivateFile& copy) {
     copy.let_owner_write();
-    copy_range(old, 0, old.size(), copy, 0);
+    copy_range(old, 0, std::min(old.size(), most), copy, 0);
   });
 }
 

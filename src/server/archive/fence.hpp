@@ -44,7 +44,8 @@ class ArchiveFence {
 [[nodiscard]] bool was_claimed(const Directory& folder, Term term);
 // Whether a writer has files open there. If not, one may have lost its lock.
 [[nodiscard]] bool has_writer(const Directory& folder);
-// No write to the file as it was counts from now on.
-void replace_by_copy(const Directory& folder, const std::string& name);
+// No write to the file as it was counts from now on. The copy has its first `most` bytes.
+void replace_by_copy(const Directory& folder, const std::string& name,
+                     std::uint64_t most = std::numeric_limits<std::uint64_t>::max());
 
 }  // namespace strake

@@ -513,6 +513,10 @@ void ArchiveWriter::begin_file(CommitNumber start, const LogExcerpt& excerpt) {
     if (start == through_) header.previous = {file_after_, file_->end().offset};
   } else if (through_ && (start == through_ || passed_size_ < ArchiveHeader::Previous::left_open)) {
     header.previous = {file_after_, passed_size_};  // If it was not read, a survey then reads it.
+  } else if (through_) {
+    // After a gap no header says how much of that file counts, and its writer may yet add to it.
+    replace_by_copy(folder_, archive_file_name(file_after_),
+                    passed_size_ - ArchiveHeader::Previous::left_open);
   }
   const std::string name = archive_file_name(after);
   const auto blank = std::exchange(blank_file_, std::nullopt);

@@ -122,6 +122,22 @@ TEST(ArchiveReigns, NorDoesOneWhoseMachineStillKnowsItsFolderByName) {
   });
 }
 
+TEST(ArchiveReigns, NorDoesOneWhoseSuccessorBeginsAfterAGap) {
+  SharedArchive archive(1);
+  Reigning first(archive.folder, {{100}});
+  const ArchiveSource source{shared_history, {{100}, {101, 5}}, {Extent{}}};
+  ArchiveFence fence({1, 2});
+  std::optional<ArchiveWriter> successor;
+  std::map<std::string, std::string> left;
+  const auto freeze = [&] {  // The tail has the commit, and the file is yet to get it.
+    fence.claim(successor, archive.folder, source, /*file_bytes=*/1 << 30);
+    successor->append({5});
+    left = archive.contents();
+  };
+  EXPECT_THROW(first.commit(freeze), DiskError);
+  EXPECT_TRUE(archive.contents() == left);
+}
+
 TEST(ArchiveReigns, OnlyTheTailOfOneThatHasLeftIsKept) {
   for (const bool leaves : {false, true}) {
     const SharedArchive archive(1);
