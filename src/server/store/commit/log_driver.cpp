@@ -9,6 +9,8 @@ namespace {
 // Forcing during a mark saves a commit half of the shorter of the two, and may double the number of
 // groups. On a quicker disk that costs a twentieth of the server's CPU, for nothing (journal/155).
 constexpr Duration worth_overlapping = std::chrono::milliseconds(1);
+// A primary's log goes on after this long, though its archive or a standby has stalled.
+constexpr Duration longest_round = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -64,7 +66,12 @@ Time LogDriver::next_force(Time now) const {
       cleared_ < log.progress().forced.address) {
     return never;
   }
-  const Time due = std::max(pace_.next_force(), store_.handover().next_group(now));
+  // A primary's archive takes one round, which lasts until the standbys have the group. Forcing
+  // more groups meanwhile would bring no commit to it sooner, and each costs every member's CPU.
+  const bool archive_is_busy = log.opened() && store_.tail().is_fed() &&
+                               cleared_ < log.progress().forced.address && !log.has_full_group();
+  const Time due = std::max({pace_.next_force(), store_.handover().next_group(now),
+                             archive_is_busy ? forced_at_ + longest_round : Time::min()});
   if (!being_marked_) return due;
   if (std::min(usual_force_.get(), usual_mark_.get()) < worth_overlapping) return never;
   // It should end as that mark does. Any sooner, it would only leave later commits out.
@@ -104,6 +111,7 @@ void LogDriver::force(Time began) {
   } else {
     note_disk(now - began, now);
   }
+  forced_at_ = now;
   cap_at_ = now + cap_after;
   forcing_ = false;
 }

@@ -76,6 +76,7 @@ class LogDriver {
   std::optional<Duration> unmarked_ STRAKE_GUARDED_BY(latch_);
   std::optional<Duration> being_marked_ STRAKE_GUARDED_BY(latch_);
   Time step_due_ STRAKE_GUARDED_BY(latch_) = never;  // Some thread will call step() by then.
+  Time forced_at_ STRAKE_GUARDED_BY(latch_);
   Time cap_at_ STRAKE_GUARDED_BY(latch_) = never;
   std::uint64_t cleared_ STRAKE_GUARDED_BY(latch_) = 0;  // The followers have the log up to here.
   FlushPace pace_ STRAKE_GUARDED_BY(latch_);

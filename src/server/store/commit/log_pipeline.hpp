@@ -141,6 +141,9 @@ class LogPipeline {
   [[nodiscard]] Admission admit(const Space::Demand& demand, std::uint64_t growth, Admission own);
   [[nodiscard]] Admission admit_small(Admission own);
   [[nodiscard]] Work work() const;
+  [[nodiscard]] bool has_full_group() const {
+    return parts_.writer.queued_bytes() >= parts_.options.group_bytes;
+  }
   // Whether a force or a mark is wanted or under way. Appends that await a group do not count.
   [[nodiscard]] bool has_work() const { return waits_for_force() || waits_for_mark(); }
   [[nodiscard]] bool waits_for_force() const;
