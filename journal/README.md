@@ -193,6 +193,7 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 195 [The client's CPU, again](195-the-clients-cpu-again.md)
 - 196 [Imports of keys, again](196-imports-again.md)
 - 200 [Readers on a standby](200-readers-on-a-standby.md)
+- 201 [What a cluster adds, and what it need not](201-what-a-cluster-adds.md)
 - 205 [Forged large objects](205-forged-large-objects.md)
 - 206 [The administrator's day](206-the-administrators-day.md)
 - 207 [Compressing on slow links](207-compressing-on-slow-links.md)

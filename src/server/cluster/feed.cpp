@@ -40,7 +40,7 @@ void Feed::on_own_force(Time now) {
 }
 
 void Feed::compare_with(std::uint64_t address, Time now) {
-  if (on_log()) slowness_.note(stream_.forced, address, now);
+  if (on_log()) slowness_.note(stream_.forced, address, outflow_.recent.end().address, now);
 }
 
 Duration Feed::take_queueing(Time now) {
@@ -130,7 +130,7 @@ void Feed::send(std::vector<Buffer> groups, Time now, const std::optional<Append
                                  .out_of_reach = out_of_reach,
                                  .whole = stream_.whole,
                                  .from = from,
-                                 .groups = std::move(groups),
+                                 .groups = {std::move(groups)},
                                  .beat = beat});
 }
 

@@ -16,6 +16,7 @@ void Follower::restart() {
   state_id_ = replica_.state_id();
   start_ = shared_ = log_.progress().durable;
   received_ = taken_ = start_.address;
+  relay_.reset();
   whole_.reset();
   needs_copy_ = false;
   inbox_.clear();
@@ -40,27 +41,74 @@ void Follower::on_append(Append append, Time now) {
     parts_.pace.revise(append.beat->queueing, now);
   }
 
+  if (append.beat) seek_relay(now);
   const bool in_stream = stream_ != 0 && append.stream == stream_;
   if (in_stream && append.out_of_reach) {
     on_out_of_reach();
-  } else if (stream_ == 0 || (in_stream && append.from != received_)) {
+  } else if ((stream_ == 0 && !relay_) || (in_stream && append.from != received_)) {
     note_durable(durable_);
     restart();
   } else if (in_stream) {
     whole_ = append.whole;
     if (!append.groups.empty() || received_ >= append.whole) lost_links_ = 0;
-    for (Buffer& group : append.groups) {
-      received_ += group.size();
-      parts_.pace.on_logged(group.size());
-      inbox_.push_back(std::move(group));
-    }
+    for (const Buffer& group : append.groups) parts_.pace.on_logged(group.size());
+    receive(std::move(append.groups));
   }
   take_inbox(now);
+  tend_relay(now);
   if (append.beat && append.beat->archived) {
     log_.archives_tail().release_through(*append.beat->archived);
   }
   // The end of the force will bring an answer anyway.
   if (append.groups.empty() || !log_.has_work()) acknowledge();
+}
+
+void Follower::receive(std::vector<Buffer> groups) {
+  for (Buffer& group : groups) {
+    received_ += group.size();
+    inbox_.push_back(std::move(group));
+  }
+}
+
+// What is durable on a trusted standby of this term is on this primary's log. A member that has
+// fallen behind in its stream keeps that, since the primary holds the log for it in memory.
+void Follower::seek_relay(Time now) {
+  may_seek_relay_ |= has_whole_log();
+  const bool is_far =
+      log_.progress().appended.address + parts_.settings.window_bytes < durable_.address;
+  if (!may_seek_relay_ || has_whole_log() || !is_far || needs_copy_ || trouble() != Trouble::none ||
+      parts_.in_sync(parts_.name())) {
+    return;
+  }
+  const Names standbys = parts_.others(now, [&](const Report& it) {
+    return it.term == parts_.term && it.role == Role::standby && it.trusted && it.in_sync &&
+           it.hears_you && it.trouble == Trouble::none;
+  });
+  if (standbys.empty()) return;
+  may_seek_relay_ = false;
+  restart();
+  relay_ = {standbys.front(), std::exchange(stream_, 0), now};
+  parts_.host.note("catching up from " + relay_->from);
+}
+
+void Follower::on_relayed(RelayedLog relayed, Time now) {
+  if (!relay_ || relayed.request != relay_->request || relay_->ended) return;
+  relay_->heard = now;
+  relay_->ended = relayed.groups.empty() || relayed.from != received_;
+  if (!relay_->ended) receive(std::move(relayed.groups));
+  take_inbox(now);
+  tend_relay(now);
+}
+
+void Follower::tend_relay(Time now) {
+  if (!relay_) return;
+  if (!inbox_.empty()) relay_->heard = now;  // It is the sender that waits.
+  const bool is_silent = now >= relay_->heard + parts_.settings.longest_stall;
+  if (is_silent || (relay_->ended && inbox_.empty()) || trouble_ != Trouble::none ||
+      parts_.in_sync(parts_.name())) {
+    return restart();
+  }
+  if (!relay_->ended) parts_.host.send(relay_->from, RelayWanted{relay_->request, start_, taken_});
 }
 
 // Erasing goes round the log, of which a standby can free only what it knows to be durable. So it
@@ -97,6 +145,7 @@ bool Follower::is_stuck(Time now) const {
 
 void Follower::on_forced(Time now) {
   if (!inbox_.empty()) take_inbox(now);
+  tend_relay(now);
   acknowledge();
 }
 
@@ -104,7 +153,9 @@ void Follower::retry(Time now) {
   if (now < retry_at_) return;
   const std::uint64_t before = taken_;
   take_inbox(now);
-  if (taken_ != before) acknowledge();
+  if (taken_ == before) return;
+  tend_relay(now);
+  acknowledge();
 }
 
 void Follower::take_inbox(Time now) {

@@ -9,12 +9,16 @@ namespace strake::cluster {
 //
 // 1. Groups count only in the current stream, and only in order. After a loss it draws another.
 // 2. It acknowledges only what it has forced and knows to be on this primary's log.
+// 3. If it comes back far behind, it has no stream, and the standby in sync relays the log. Once
+// that
+//    ends, for any reason, it draws a stream, and takes no relay again until it has caught up.
 class Follower {
  public:
   Follower(Parts& parts, Replica& replica, Name primary)
       : parts_(parts), replica_(replica), log_(replica.log()), primary_(std::move(primary)) {}
 
   void on_append(Append append, Time now);
+  void on_relayed(RelayedLog relayed, Time now);
   void on_link_lost(const Name& from, Lane lane);
   // After a force or a mark.
   void on_forced(Time now);
@@ -40,7 +44,17 @@ class Follower {
   [[nodiscard]] bool primary_has_halted() const;
 
  private:
+  struct Relay {
+    Name from;
+    std::uint64_t request = 0;
+    Time heard;
+    bool ended = false;
+  };
+
   void restart();
+  void seek_relay(Time now);
+  void tend_relay(Time now);
+  void receive(std::vector<Buffer> groups);
   void prepare_for(std::vector<storage::Space::Demand> wanted, Time now);
   void on_out_of_reach();
   void note_durable(LogPoint point);
@@ -64,6 +78,8 @@ class Follower {
   std::vector<storage::Space::Demand> refused_;
   Time erases_refused_ = never;  // Since when, without a break.
 
+  bool may_seek_relay_ = true;
+  std::optional<Relay> relay_;
   std::uint64_t stream_ = 0;
   LogPoint start_;
   StateId state_id_;

@@ -7,7 +7,8 @@ namespace strake::cluster {
 namespace {
 
 constexpr int fewest_long_waits = 4;
-constexpr Duration shortest_tally = 1s;
+constexpr Duration least_long_waiting = 250ms;
+constexpr Duration shortest_tally = 2s;
 constexpr Duration longest_tally = 5s;                   // While commits are too few to judge by.
 constexpr std::chrono::duration<double> half_life = 2s;  // Of a long wait.
 
@@ -40,19 +41,22 @@ Duration Slowness::long_waits(Time now) const {
   return faded(now) + (present >= settings_.slow_force ? present : Duration{});
 }
 
-void Slowness::note(std::uint64_t standby_forced, std::uint64_t both_others_forced, Time now) {
+void Slowness::note(std::uint64_t standby_forced, std::uint64_t both_others_forced,
+                    std::uint64_t log_end, Time now) {
   if (!tally_) tally_ = Tally{now};
-  if (const auto wait = lateness_.note(standby_forced, both_others_forced, now)) {
-    tally_->waits += *wait;
-    if (*wait >= settings_.slow_force) {
-      tally_->long_waits += *wait;
-      ++tally_->long_count;
-      fading_ = faded(now) + *wait;
-      faded_at_ = now;
-    }
+  tally_->lacking += lack_.note(standby_forced, log_end, now).value_or(Duration{});
+  const auto wait = lateness_.note(standby_forced, both_others_forced, now);
+  if (wait >= settings_.slow_force) {
+    tally_->long_waits += *wait;
+    ++tally_->long_count;
+    fading_ = faded(now) + *wait;
+    faded_at_ = now;
   }
-  const bool mostly_long = tally_->long_count > 0 && 4 * tally_->long_waits >= tally_->waits;
-  const bool often = tally_->long_count >= fewest_long_waits;
+  // It must do better to be taken back than to stay.
+  const bool mostly_long =
+      tally_->long_count > 0 && (slow_ ? 4 : 2) * tally_->long_waits >= tally_->lacking;
+  const bool often =
+      tally_->long_count >= fewest_long_waits && tally_->long_waits >= least_long_waiting;
   if (now < tally_->began + (mostly_long && !often && !slow_ ? longest_tally : shortest_tally))
     return;
   slow_ =

@@ -29,13 +29,16 @@ class Lateness {
   std::optional<Duration> last_;
 };
 
-// Whether one member by itself holds commits up: it is often late after both others have forced,
-// and those waits are much of all the waiting for it. A stall of the whole cluster does not count.
+// Whether one member by itself holds commits up: it is often late long after both others have
+// forced, and those waits are half of all the time for which it lacks some of the log. A stall of
+// the whole cluster does not count, and nor do stalls now and then: to drop it for those would cost
+// a spare copy, and its return would cost more than they do.
 class Slowness {
  public:
   explicit Slowness(const Settings& settings) : settings_(settings) {}
 
-  void note(std::uint64_t standby_forced, std::uint64_t both_others_forced, Time now);
+  void note(std::uint64_t standby_forced, std::uint64_t both_others_forced, std::uint64_t log_end,
+            Time now);
   [[nodiscard]] bool slow() const { return slow_; }
   // The sum of its long waits, in which each counts for less as it gets older.
   [[nodiscard]] Duration long_waits(Time now) const;
@@ -43,7 +46,7 @@ class Slowness {
  private:
   struct Tally {
     Time began;
-    Duration waits{};
+    Duration lacking{};
     Duration long_waits{};
     int long_count = 0;
   };
@@ -52,6 +55,7 @@ class Slowness {
 
   const Settings& settings_;
   Lateness lateness_;
+  Lateness lack_;  // Behind the end of the log.
   std::optional<Tally> tally_;
   Duration fading_{};  // As of the next.
   Time faded_at_;

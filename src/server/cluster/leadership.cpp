@@ -50,6 +50,7 @@ void Leadership::on_sealed(const Buffer& group, Time now) {
   wanted = std::max(wanted, end - std::min(end, parts_.settings.recent_bytes));
   recent.forget_before(std::min(wanted, log_.progress().durable.address));
   if (parts_.alone()) replicate(now);
+  compare_members(now);
 }
 
 void Leadership::on_forced(Time now) {
@@ -78,7 +79,8 @@ void Leadership::compare_members(Time now) {
   }
   if (feeds_.size() + 1 < full_cluster) return;
   const auto forced = [](const auto& entry) { return entry.second.forced(); };
-  own_slowness_.note(own, std::ranges::min(feeds_ | std::views::transform(forced)), now);
+  own_slowness_.note(own, std::ranges::min(feeds_ | std::views::transform(forced)),
+                     outflow_.recent.end().address, now);
 }
 
 // Where all disks stall alike, each member is often the last. To drop one would gain nothing, and

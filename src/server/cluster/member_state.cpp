@@ -558,6 +558,23 @@ void Member::State::on(const Name& /*from*/, const CacheListing& listing, Time n
   if (OpenStore* open = keeper.open()) open->mirror.on_listing(listing, now);
 }
 
+void Member::State::on(const Name& from, const RelayWanted& wanted, Time now) {
+  OpenStore* const open = keeper.open();
+  if (open == nullptr || !trusted) return;
+  if (const LogRelay* relay = find_in(open->relays, from);
+      relay != nullptr && relay->request() != wanted.request) {
+    open->relays.erase(from);
+  }
+  const auto entry = open->relays.try_emplace(from, parts, open->store.replica(), from, wanted);
+  entry.first->second.on_wanted(wanted, now);
+}
+
+void Member::State::on(const Name& /*from*/, RelayedLog relayed, Time now) {
+  if (!follower) return;
+  follower->on_relayed(std::move(relayed), now);
+  note_work(now);
+}
+
 void Member::State::on(const Name& from, const StateWanted& wanted, Time now) {
   if (wanted.term != parts.term || !leadership || !gate.serves(now)) return;
   const std::optional<CommitNumber> commit = parts.host.visible_commit();

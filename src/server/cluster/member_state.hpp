@@ -52,6 +52,8 @@ struct Member::State {
   void on(const Name& from, LogCopy copy, Time now);
   void on(const Name& from, const CacheWanted& wanted, Time now);
   void on(const Name& from, const CacheListing& listing, Time now);
+  void on(const Name& from, const RelayWanted& wanted, Time now);
+  void on(const Name& from, RelayedLog relayed, Time now);
   void on(const Name& from, const StateWanted& wanted, Time now);
   void on(const Name& from, const StateShown& shown, Time now);
 

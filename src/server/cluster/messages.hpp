@@ -2,6 +2,7 @@
 #include <variant>
 
 #include "base/buffer.hpp"
+#include "cluster/sent_groups.hpp"
 #include "cluster/status.hpp"
 #include "model/limits.hpp"
 #include "model/lineage.hpp"
@@ -112,7 +113,7 @@ struct Append {
   bool out_of_reach = false;  // The log cannot continue it.
   std::uint64_t whole = 0;    // Where the log ended when the primary first heard of the stream.
   std::uint64_t from = 0;     // Where the stream's earlier groups end.
-  std::vector<Buffer> groups;
+  SentGroups groups;
   std::optional<Beat> beat;
 };
 
@@ -198,6 +199,20 @@ struct LogCopy {
   std::vector<Buffer> groups;  // All durable. None, if the sender lacks them.
 };
 
+// From a member that is far behind, to the standby in sync. It is repeated as its store takes more.
+struct RelayWanted {
+  std::uint64_t request = 0;  // Drawn for each.
+  LogPoint start;
+  std::uint64_t taken = 0;
+};
+
+// The next of the sender's durable groups. There are none once it has no more to give.
+struct RelayedLog {
+  std::uint64_t request = 0;
+  std::uint64_t from = 0;
+  SentGroups groups;
+};
+
 // From a standby, for a CacheListing.
 struct CacheWanted {
   PageId first = 0;
@@ -224,9 +239,10 @@ struct StateShown {
   LogPoint applied;  // All that it has confirmed to anybody lies before this.
 };
 
-using Message = std::variant<Report, Append, Ack, Handover, SwapWanted, SwapSettled, CopyWanted,
-                             Copy, PagesWanted, PageCopies, LogWanted, LogCopy, CacheWanted,
-                             CacheListing, ReceiptsWanted, ReceiptsCopy, StateWanted, StateShown>;
+using Message =
+    std::variant<Report, Append, Ack, Handover, SwapWanted, SwapSettled, CopyWanted, Copy,
+                 PagesWanted, PageCopies, LogWanted, LogCopy, CacheWanted, CacheListing,
+                 ReceiptsWanted, ReceiptsCopy, StateWanted, StateShown, RelayWanted, RelayedLog>;
 
 // Messages keep their order only within a lane. Nothing in the prompt one waits behind the log or a
 // copy, so a member whose link is full is still heard, and keeps its lease.
@@ -236,7 +252,8 @@ enum class Lane : std::uint8_t { prompt, bulk };
   const auto* append = std::get_if<Append>(&message);
   const bool bulk =
       (append != nullptr && append->stream != 0) || std::holds_alternative<Copy>(message) ||
-      std::holds_alternative<PageCopies>(message) || std::holds_alternative<LogCopy>(message);
+      std::holds_alternative<PageCopies>(message) || std::holds_alternative<LogCopy>(message) ||
+      std::holds_alternative<RelayedLog>(message);
   return bulk ? Lane::bulk : Lane::prompt;
 }
 

@@ -40,6 +40,7 @@ void StoreKeeper::heartbeat(Time now) {
   open_->mirror.heartbeat(now);
   std::erase_if(open_->senders, [now](const auto& entry) { return entry.second.over(now); });
   for (auto& [name, sender] : open_->senders) sender.heartbeat();
+  std::erase_if(open_->relays, [now](const auto& entry) { return entry.second.over(now); });
 
   std::uint64_t oldest = std::numeric_limits<std::uint64_t>::max();
   for (const Address& member : parts_.membership.members) {
@@ -124,6 +125,7 @@ void StoreKeeper::on_copy_wanted(const Name& from, const CopyWanted& wanted, boo
 void StoreKeeper::pump(Time now) {
   if (!open_) return;
   for (auto& [name, sender] : open_->senders) sender.pump(now);
+  for (auto& [name, relay] : open_->relays) relay.pump(now);
 }
 
 // Opening and closing

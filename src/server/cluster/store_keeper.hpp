@@ -2,6 +2,7 @@
 #include "cluster/cache_mirror.hpp"
 #include "cluster/copy_receiver.hpp"
 #include "cluster/copy_sender.hpp"
+#include "cluster/log_relay.hpp"
 #include "cluster/log_repairer.hpp"
 #include "cluster/page_repairer.hpp"
 #include "cluster/receipt_repairer.hpp"
@@ -29,6 +30,7 @@ struct OpenStore {
   LogRepairer log_repairer;
   CacheMirror mirror;
   std::map<Name, CopySender> senders;
+  std::map<Name, LogRelay> relays;
   std::optional<StoreCheck> check;
   std::optional<StoreCheck> copy_check;  // Of a store that has just been copied.
   const Jobs::Owner alive = Jobs::new_owner();

@@ -147,6 +147,19 @@ TEST_F(SickLink, NoStandbyIsDroppedWhileAllDisksStallAlike) {
   EXPECT_EQ(term(), 1U);
 }
 
+TEST_F(SickLink, ABusyStandbyThatStallsNowAndThenIsKept) {
+  for (Node& node : members()) {
+    node.before_disk = [&](const SimDisk::Operation& operation) {
+      if (operation.kind == SimDisk::Operation::Kind::force && operation.name.starts_with("log/")) {
+        scheduler.sleep(10ms);
+      }
+      return false;
+    };
+  }
+  stutter(60ms, 200ms, 30s);
+  EXPECT_EQ(notes(a, "dropping"), 0);
+}
+
 // The parameter says how much later the primary dies.
 class SlowStandbys : public UnderLoad, public testing::WithParamInterface<int> {
  protected:

@@ -101,7 +101,7 @@ void MemberPort::send(const cluster::Name& to, const Post& post) {
   const auto* message = std::get_if<cluster::Message>(&post);
   const auto found = links_.find(
       {to, message != nullptr ? lane_of(*message) : cluster::Lane::prompt, confirmed_[to]});
-  if (found != links_.end()) found->second.wire->send(encode(post));
+  if (found != links_.end()) found->second.wire->send_encoded(post);
 }
 
 void MemberPort::greet(std::uint64_t number, const Buffer& frame) {

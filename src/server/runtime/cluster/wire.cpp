@@ -68,8 +68,7 @@ void Wire::send(Buffer frame) {
 }
 
 // One slice at a time, so that a copy of the database holds up no commit.
-void Wire::write() {
-  const net::Channel::Flow flow = channel_->flush();
+void Wire::note(net::Channel::Flow flow) {
   write_is_due_ = flow != net::Channel::Flow::idle;
   if (flow == net::Channel::Flow::more) net::asio::post(context_, then(&Wire::write));
   if (flow == net::Channel::Flow::blocked) channel_->when_writable(then(&Wire::write));

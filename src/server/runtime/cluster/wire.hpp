@@ -29,6 +29,12 @@ class Wire : public std::enable_shared_from_this<Wire> {
   [[nodiscard]] std::uint64_t bytes_read() const { return channel_ ? channel_->bytes_read() : 0; }
   // Dropped unless it is ready().
   void send(Buffer frame);
+  // The same as sending its encoding, with one copy fewer.
+  template <class T>
+  void send_encoded(const T& value) {
+    if (!ready_ || write_is_due_) return send(encode(value));
+    note(channel_->send(value));
+  }
 
  private:
   // A handler that calls `step` with the wire, if that still exists.
@@ -36,7 +42,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
   auto then(Step step);
 
   void read();
-  void write();
+  void write() { note(channel_->flush()); }
+  void note(net::Channel::Flow flow);
   void end(const std::string& reason);
 
   net::asio::io_context& context_;
