@@ -134,7 +134,11 @@ News Watcher::take_feed() {
   std::erase_if(news.changes, [&](const Change& it) { return it.commit <= told_.commit; });
   std::erase_if(news.authors, [&](const Author& it) { return it.commit <= told_.commit; });
   if (told_ && feed_->through > told_.commit) told_ = {told_.history, *feed_->through};
-  if (news) news.position = {client_->witness_->history, news.changes.back().commit};
+  if (!news) return news;
+  const auto& current = client_->current_;
+  const protocol::Witness witness =
+      current ? current->session.witness() : client_->witness_.value();
+  news.position = {witness.history, news.changes.back().commit};
   return news;
 }
 
