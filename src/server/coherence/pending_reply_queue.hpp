@@ -1,6 +1,6 @@
 #pragma once
 #include <algorithm>
-#include <deque>
+#include <list>
 #include <ranges>
 
 #include "base/codec.hpp"
@@ -23,7 +23,7 @@ class PendingReplyQueue {
   }
   void clear() { *this = {}; }
 
-  void push(PendingReply pending_reply) {
+  void push(PendingReply&& pending_reply) {
     const auto* gathering = std::get_if<Gathering>(&pending_reply.work);
     const protocol::Key key = gathering != nullptr ? gathering->fetch.key : 0;
     pending_reply.weight +=
@@ -32,17 +32,19 @@ class PendingReplyQueue {
     const auto newest_first = std::views::reverse(queued_);
     const auto previous = std::ranges::find(newest_first, key, &Queued::key);
     const std::uint64_t round = previous != newest_first.end() ? previous->round + 1 : round_;
-    queued_.insert(std::ranges::upper_bound(queued_, round, {}, &Queued::round),
-                   {round, key, std::move(pending_reply)});
+    const auto goes_before = [round](const Queued& queued) { return queued.round <= round; };
+    queued_.emplace(std::ranges::find_if(newest_first, goes_before).base(), round, key,
+                    std::move(pending_reply));
   }
 
   [[nodiscard]] PendingReply pop() {
-    Queued first = std::move(queued_.front());
-    queued_.pop_front();
+    Queued& first = queued_.front();
     weight_ -= first.pending_reply.weight;
     // Newcomers join the next round, so they cannot starve the rest.
     round_ = std::max(round_, first.round + 1);
-    return std::move(first.pending_reply);
+    PendingReply pending_reply = std::move(first.pending_reply);
+    queued_.pop_front();
+    return pending_reply;
   }
 
  private:
@@ -52,7 +54,7 @@ class PendingReplyQueue {
     PendingReply pending_reply;
   };
 
-  std::deque<Queued> queued_;  // By round.
+  std::list<Queued> queued_;  // By round. An empty one has no memory that could be cold.
   std::uint64_t round_ = 0;
   std::size_t weight_ = 0;
 };
