@@ -42,6 +42,7 @@ class Channel final : private TlsPipe {
   [[nodiscard]] bool handshake();
   // Has TCP ask, after each silent second, whether the other end still knows the connection.
   void probe_silence(bool wanted) const;
+  [[nodiscard]] const TlsSession& tls() const { return *tls_; }
   [[nodiscard]] std::string server_key() const { return tls_->server_key(); }
 
   // The next frame. If there is none, call again when it is readable; never wait before that.

@@ -28,6 +28,8 @@ class Intake {
 
   // When the client last heard from the server, if that is news.
   [[nodiscard]] std::optional<Time> take_heard() { return std::exchange(news_, std::nullopt); }
+  // If not, no ack is due on its own.
+  [[nodiscard]] bool owes_ack() const { return owed_; }
   // An ack, if one is due. They are due sooner if they can go `with_message`.
   [[nodiscard]] std::optional<protocol::Frame> ack(Time now, bool with_message);
 

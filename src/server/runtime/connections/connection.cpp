@@ -38,6 +38,7 @@ Connection::Connection(std::uint64_t id, IncomingClient incoming_client, Service
       peer_(incoming_client.peer),
       host_(host),
       channel_hint_(coherence::hint_of(incoming_client.channel.get())),
+      tls_hint_(coherence::hint_of(&incoming_client.channel->tls())),
       incoming_client_(std::move(incoming_client)),
       memory_(host.pool_, id, peer_, [this] {
         ousted_ = true;
@@ -83,8 +84,8 @@ void Connection::describe(core::HostReport::Links& links) {
 
 void Connection::send(const protocol::ServerFrame& frame) {
   if (!send_at_once(frame)) {
-    Buffer bytes =
-        encode(frame);  // It may be large, and a worker would spin on the latch meanwhile.
+    // It may be large, and a worker would spin on the latch meanwhile.
+    Buffer bytes = encode(frame);
     const Latched hold(latch_);
     if (ending_) return;
     net::Channel& channel = *incoming_client_->channel;
@@ -149,7 +150,8 @@ void Connection::weigh() {
 }
 
 void Connection::warm_up() const {
-  coherence::warm_to_write(coherence::hint_of(this), sizeof *this);
+  constexpr std::size_t tls_bytes = 128;
+  coherence::warm_to_write(tls_hint_, tls_bytes);
   coherence::warm_to_write(channel_hint_, sizeof(net::Channel));
   if (session_) serving::Service::warm(*session_);
 }
@@ -257,8 +259,9 @@ void Connection::take_in() {
   std::optional<Buffer> message = intake_.next();
   while (!message && read_frame()) message = intake_.next();
   if (!message) return;
-  next_ = std::make_unique<protocol::ClientMessage>(
-      decode<protocol::ClientMessage>(Decoder(*message, message->size() / 4 * 3)));
+  // NOLINTNEXTLINE(modernize-make-unique): this way it is decoded in place.
+  next_.reset(
+      new auto(decode<protocol::ClientMessage>(Decoder(*message, message->size() / 4 * 3))));
   said_goodbye_ = std::holds_alternative<protocol::Goodbye>(next_->request);
   if (message->size() > large_message) untaken_ = message->size();
 }
@@ -275,8 +278,8 @@ void Connection::exchange_heartbeats() {
     if (disconnected_ && !next_ && !intake_.waiting()) ending_ = true;
     heard = intake_.take_heard();
     net::Channel& channel = *incoming_client_->channel;
-    const bool has_room = channel.backlog() < net::Channel::slice;
-    if (auto ack = has_room ? intake_.ack(LeaseClock::now(), false) : std::nullopt) {
+    const bool is_due = intake_.owes_ack() && channel.backlog() < net::Channel::slice;
+    if (auto ack = is_due ? intake_.ack(LeaseClock::now(), false) : std::nullopt) {
       channel.queue(std::move(*ack));
       if (flow_ == Flow::idle) note(channel.flush());
     }

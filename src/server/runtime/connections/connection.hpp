@@ -75,6 +75,7 @@ class Connection final : public Task, public serving::Transport {
   const core::Peer peer_;
   ServiceHost& host_;
   const coherence::Hint channel_hint_;
+  const coherence::Hint tls_hint_;
 
   // These belong to the task's turns.
   std::unique_ptr<protocol::ClientMessage> next_;  // It has been taken in, and waits.

@@ -13,6 +13,7 @@
 #include "base/containers.hpp"
 #include "base/latch.hpp"
 #include "base/time.hpp"
+#include "coherence/warm.hpp"
 #include "net/threads.hpp"
 #include "runtime/threads/roster.hpp"
 
@@ -23,6 +24,8 @@ namespace {
 constexpr std::uint64_t doorbell_number = 0;
 
 constexpr std::size_t most_events = 64;
+// So much of a task is prefetched for its turn. It is about the size of a connection.
+constexpr std::size_t task_bytes = 752;
 // A worker looks for news, and sees to the tasks behind, after at most this many turns in front.
 constexpr std::size_t most_turns_in_a_round = 16;
 // For each unit of time that tasks behind get, those in front get up to this many.
@@ -47,6 +50,12 @@ Reasons reasons_in(const epoll_event& event) {
     reasons |= reason::readable | reason::writable | reason::hung_up;
   }
   return reasons;
+}
+
+// The count of its owners lies just before it.
+void warm(const Task& task, std::size_t bytes) {
+  constexpr std::size_t counts = 16;
+  coherence::warm_to_write(coherence::hint_of(&task) - counts, counts + bytes);
 }
 
 void add_to(const Descriptor& epoll, int descriptor, std::uint32_t events, std::uint64_t number) {
@@ -238,7 +247,7 @@ class Scheduler {
     // News that nobody was waiting for came at some time since the last look.
     const Time came = sleeps ? now : now - std::max(now - last_look_, Duration::zero()) / 2;
     last_look_ = now;
-    for (const epoll_event& event : std::span(events).first(std::max(count, 0))) note(event, came);
+    note(std::span(events).first(std::max(count, 0)), came);
     worker.found_nothing = is_idle();
     worker.others_wait = spare_turns() > 0;
     const std::size_t in_front = line(Place::front).size();
@@ -249,12 +258,20 @@ class Scheduler {
     return std::min(in_front, most_turns_in_a_round);
   }
 
-  void note(const epoll_event& event, Time came) STRAKE_REQUIRES(latch_) {
-    if (const std::uint64_t number = event.data.u64; number == doorbell_number) {
-      roster_.note_answer();
-    } else if (const auto* task = find_in(tasks_, number)) {
+  // It finds all the tasks first, so that their memory misses overlap.
+  void note(std::span<const epoll_event> events, Time came) STRAKE_REQUIRES(latch_) {
+    SmallVector<std::pair<const std::shared_ptr<Task>*, Reasons>, most_events> news;
+    for (const epoll_event& event : events) {
+      if (const std::uint64_t number = event.data.u64; number == doorbell_number) {
+        roster_.note_answer();
+      } else if (const auto* task = find_in(tasks_, number)) {
+        warm(**task, sizeof(Task));
+        news.emplace_back(task, reasons_in(event));
+      }
+    }
+    for (const auto& [task, reasons] : news) {
       // One that has a reason already is in line, or will be once its turn ends.
-      if (((*task)->state_.fetch_or(reasons_in(event)) & (running | any_reason)) == 0) {
+      if (((*task)->state_.fetch_or(reasons) & (running | any_reason)) == 0) {
         line(Place::front).push_back({*task, came});
       }
     }
@@ -295,6 +312,7 @@ class Scheduler {
   bool give_turn(Worker& worker, Place place) {
     const std::shared_ptr<Task> task = take_first(worker, place);
     if (!task) return false;
+    warm(*task, task_bytes);
     if (place == Place::backlog) worker.fresh_due = worker.now + Workers::fresh_work_interval;
     const Reasons reasons = begin_turn(*task, place);
     if (reasons == 0) return true;
