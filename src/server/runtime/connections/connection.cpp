@@ -13,6 +13,8 @@ namespace {
 using Flow = net::Channel::Flow;
 
 constexpr std::size_t messages_per_turn = 4;
+// Each further turn may wake a worker, and finds that the client has gone back to sleep.
+constexpr std::size_t slices_at_a_time = 3;
 constexpr std::size_t most_pages_in_front = 64;
 constexpr std::ptrdiff_t most_cold_pages_in_front = 16;
 constexpr std::size_t large_message = 32 * limits::kib;
@@ -90,7 +92,7 @@ void Connection::send(const protocol::ServerFrame& frame) {
     if (ending_) return;
     net::Channel& channel = *incoming_client_->channel;
     channel.queue(std::move(bytes));
-    if (flow_ == Flow::idle) note(channel.flush());
+    if (flow_ == Flow::idle) flush();
     weigh();
   }
   if (held_back_ && held_back_.exchange(false)) Task::wake();
@@ -134,6 +136,14 @@ void Connection::end() {
 void Connection::note(Flow flow) {
   flow_ = flow;
   if (flow == Flow::more) continue_later();
+}
+
+void Connection::flush() {
+  Flow flow = Flow::more;
+  for (std::size_t slices = 0; flow == Flow::more && slices < slices_at_a_time; ++slices) {
+    flow = incoming_client_->channel->flush();
+  }
+  note(flow);
 }
 
 bool Connection::backed_up() const {
@@ -192,7 +202,7 @@ bool Connection::write(Reasons reasons) {
   if (flow_ == Flow::blocked && (reasons & reason::writable) != 0) {
     note(Flow::more);
   } else if (flow_ == Flow::more && (reasons & reason::spare) != 0) {
-    note(incoming_client_->channel->flush());
+    flush();
     weigh();
   }
   return pages_wait_ && !backed_up() && std::exchange(pages_wait_, false);
@@ -281,7 +291,7 @@ void Connection::exchange_heartbeats() {
     const bool is_due = intake_.owes_ack() && channel.backlog() < net::Channel::slice;
     if (auto ack = is_due ? intake_.ack(LeaseClock::now(), false) : std::nullopt) {
       channel.queue(std::move(*ack));
-      if (flow_ == Flow::idle) note(channel.flush());
+      if (flow_ == Flow::idle) flush();
     }
     weigh();
   }

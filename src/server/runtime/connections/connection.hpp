@@ -17,8 +17,9 @@ class ServiceHost;
 // One admitted client. A worker reads each of its messages and runs it to its end, and any thread
 // may send to it. Its limits, none of which a healthy client meets:
 //
-// 1. A turn is one read and a few messages, or one slice of output. The rest continues behind other
-//    clients' small requests, as does any request for many pages. So a flood gets only its share.
+// 1. A turn is one read and a few messages, or a few slices of output. The rest continues behind
+//    other clients' small requests, as does any request for many pages. So a flood gets only its
+//    share.
 // 2. Pages are built only as the socket drains. If replies or requests for them pile up, no more
 //    messages are taken in. A client that never reads loses its lease.
 // 3. Frames on their way in or out draw on a pool that all connections share. While that is tight,
@@ -66,6 +67,7 @@ class Connection final : public Task, public serving::Transport {
   // Passes a frame from the socket to the intake, and says whether there was one.
   [[nodiscard]] bool read_frame() STRAKE_REQUIRES(latch_);
   void note(net::Channel::Flow flow) STRAKE_REQUIRES(latch_);
+  void flush() STRAKE_REQUIRES(latch_);
   [[nodiscard]] bool backed_up() const STRAKE_REQUIRES(latch_);
   void weigh() STRAKE_REQUIRES(latch_);
   void end() STRAKE_REQUIRES(latch_);
