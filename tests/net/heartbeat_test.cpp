@@ -97,20 +97,6 @@ TEST_F(Heartbeats, KeepTheLeaseWhenALinkSlowsDownInMidMessage) {
   EXPECT_LT(longest_silence, lease);
 }
 
-TEST_F(Heartbeats, OfABusyClientGoOnlyAlongWithItsMessages) {
-  std::size_t beats = 0;
-  for (int message = 0; message < 50; ++message) {
-    send(1);
-    while (const auto frame = uplink.next(client_clock())) {
-      beats += frame->kind == Frame::Kind::heartbeat ? 1 : 0;
-    }
-    now += 200ms;
-    uplink.hear(client_clock());
-    ASSERT_FALSE(uplink.next(client_clock())) << "after message " << message;
-  }
-  EXPECT_GE(beats, 10);
-}
-
 TEST_F(Heartbeats, PassMessagesThatTheServerIsNotReadyFor) {
   send(limits::client_frame);
   run(1s);

@@ -49,9 +49,7 @@ std::optional<Frame> Uplink::next(Time now) {
     marks_.push_back({answer_due_ = sent_, now});
     return heartbeat(now, true);
   }
-  // A packet of its own costs both ends far more, so it goes early with a message.
-  const Duration period = full || messages_.empty() ? heartbeat_period : heartbeat_period / 2;
-  if (now - *last_beat_ >= period || heard_ - reported_ > long_silence) {
+  if (now - *last_beat_ >= heartbeat_period || heard_ - reported_ > long_silence) {
     return heartbeat(now, now - heard_ > long_silence);
   }
   if (full || messages_.empty()) return std::nullopt;
