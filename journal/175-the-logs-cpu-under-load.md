@@ -23,3 +23,14 @@ The reserve has normal priority. The log's thread has the shortest time slice, a
 
 **It costs the log phase about 1 ms at p99, and a transaction 6% more CPU,** probably because a server that is less far behind batches less. The gain on 4 cores overstates that on 8, where the reserve adds a tenth and not a quarter.
 Where the eight CPUs are four cores' hyperthreads it adds less still. A kernel before 6.12 was not tried.
+
+## Pinning the workers
+
+At four times peak in `yard`, workers were runnable for 1.4 CPUs while 1.7 were idle, which suggested that the kernel wakes them on busy CPUs. So each was pinned from outside, on 4 cores, in `yard` at 1.7 times peak without checks. The runs took turns.
+
+| | Edit p99, ms | View p99 | Workers runnable, CPUs | Idle |
+|---|---|---|---|---|
+| Left to the kernel | 6.4, 5.2 | 2.3, 1.9 | 0.32, 0.29 | 1.9, 1.9 |
+| Pinned | 7.5, 5.6 | 2.8, 2.1 | 0.22, 0.21 | 1.9, 1.8 |
+
+Pinning lost, as [it did before](25-a-cpu-for-each-thread.md). Two thirds of that runnable time remains, and is probably how long an idle virtual CPU takes to wake. Eight cores were not tried.

@@ -1,6 +1,6 @@
 # 176. The cost of an exchange, and why it barely moved
 
-**Problem.** `roam` needs about 120 µs of the server for a transaction, and took 160 to 200. The hope was that the fixed cost of an exchange, and the copies of its bytes, would give a fifth of that. **They gave about 2%.**
+**Problem.** `roam` needs about 120 µs of the server for a transaction, and took 160 to 200. The hope was that the fixed cost of an exchange, and the copies of its bytes, would give a fifth of that. **They gave 1 to 2%.**
 
 ## The ledger
 
