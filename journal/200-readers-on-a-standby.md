@@ -42,6 +42,8 @@ The request is for a whole connection, and not for each view. That is one field 
 ## Found on the way
 
 - A standby numbers its own sessions, so the keys for transaction ids that it gave would have been those of the primary's sessions. It gives none.
+- Seed 406075 showed that the store's list of revisions was still ahead of the state shown: a standby said that one was dropped, and the primary then listed it. Both now list them as of the visible commit.
+  One that the store has dropped since gives `Unavailable` meanwhile.
 - An upload took the refusal for a lock that its caller held, and said so.
 
 ## Tests

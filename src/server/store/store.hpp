@@ -200,7 +200,8 @@ class Store {
   [[nodiscard]] trail::Trail& trail();
 
   // The forced revisions: see model/revision.hpp. From any thread. No I/O.
-  [[nodiscard]] RevisionList revisions() const;
+  // Given a recent commit, the first lists those that there were then. The sizes are the present.
+  [[nodiscard]] RevisionList revisions(std::optional<CommitNumber> at = {}) const;
   [[nodiscard]] std::optional<OpenRevision> open_revision(const Revision& wanted) const;
 
   // Appending never waits for the disk. A transaction is admitted whole, then appended as any

@@ -15,8 +15,8 @@ std::optional<Accounts> Store::accounts_at(const Snapshot& state) const {
   return state_->contents.ledger.accounts().at(state.commit());
 }
 
-RevisionList Store::revisions() const {
-  RevisionList list = state_->contents.index.revisions().list();
+RevisionList Store::revisions(std::optional<CommitNumber> at) const {
+  RevisionList list = state_->contents.index.revisions().list(at);
   list.limit = state_->options.revision_bytes;
   return list;
 }

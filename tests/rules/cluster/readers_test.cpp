@@ -160,6 +160,18 @@ TEST_F(ReadersOfASlowPrimary, F23_SeeNoCommitBeforeThePrimarysClientsCan) {
   EXPECT_EQ(checker.read(p), "1");
 }
 
+TEST_F(ReadersOfASlowPrimary, F23_NorAreTheyToldSoonerThatARevisionHasGone) {
+  Actor& checker = reader(&b);
+  held = true;
+  auto dropped = user.start([&] { user.db.drop_revision(revision); });
+  EXPECT_TRUE(soon([&] { return b.store()->revisions().all.empty(); }));
+  EXPECT_EQ(checker.db.revisions().size(), 1);
+  EXPECT_THROW(std::ignore = checker.db.begin_view(revision), Unavailable);
+  held = false;
+  dropped.get();
+  EXPECT_THROW(std::ignore = checker.db.begin_view(revision), NotFound);
+}
+
 TEST_F(Readers, F24_AViewOfARevisionOutlastsEachFailoverAndTheLossOfItsStandby) {
   Actor& checker = reader();
   View view = checker.db.begin_view(revision);

@@ -16,9 +16,8 @@ class RevisionRequests : private Exchange {
   void operator()(protocol::ListRevisions /*list*/) {
     core.sessions.reply_to_inquiry(
         requester, [visible = visible()](Store& store, HostServices* /*unused*/) {
-          RevisionList known = store.revisions();
+          RevisionList known = store.revisions(visible);
           protocol::Revisions list{std::move(known.all), std::move(known.expiries)};
-          std::erase_if(list.all, [&](const RevisionInfo& info) { return info.commit > visible; });
           return list;
         });
   }
@@ -27,8 +26,7 @@ class RevisionRequests : private Exchange {
     require_new(join.key);
     require(join.revision.name.size() <= limits::revision_name, "a revision's name is too long");
     const auto revision = core.store.open_revision(join.revision);
-    if (!revision || revision->state.commit() > visible())
-      return reply(no_such_revision(join.revision));
+    if (!revision || revision->state.commit() > visible()) return reply(absence_of(join.revision));
     session.mailbox().open_view(join.key, revision->state, now);
     reply(protocol::Joined{revision->state.commit(), revision->id});
   }
@@ -57,7 +55,16 @@ class RevisionRequests : private Exchange {
   }
 
  private:
-  // The store has a new revision a little before clients may hear of its commit (N1).
+  [[nodiscard]] Failure absence_of(const Revision& wanted) const {
+    const auto is_it = [&](const RevisionInfo& info) { return is_meant(wanted, info.revision); };
+    if (std::ranges::none_of(core.store.revisions(visible()).all, is_it)) {
+      return no_such_revision(wanted);
+    }
+    return {Cause::unavailable, "the revision is just being dropped; try again"};
+  }
+
+  // The store makes or drops a revision before clients may hear of its commit (N1). On a standby
+  // that lasts for as long as the primary waits for its archive.
   [[nodiscard]] CommitNumber visible() const { return core.publisher.witness().commit; }
 
   template <class Extents>

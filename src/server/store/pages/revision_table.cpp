@@ -1,6 +1,7 @@
 #include "store/pages/revision_table.hpp"
 
 #include "base/codec.hpp"
+#include "model/limits.hpp"
 
 namespace strake::storage {
 
@@ -34,7 +35,10 @@ void RevisionTable::drop(std::uint32_t id) {
   if (found == entries_.end()) return;
   const CommitNumber commit = found->first;
   Snapshots::end_revision(found->second.state);
-  encoded_bytes_ -= sizeof commit + encoded_size(found->second.record);
+  const RevisionRecord& record = found->second.record;
+  encoded_bytes_ -= sizeof commit + encoded_size(record);
+  lately_dropped_[through_] = {record.revision, commit, record.created, record.account};
+  if (lately_dropped_.size() > limits::revisions) lately_dropped_.erase(lately_dropped_.begin());
   entries_.erase(found);
   std::erase_if(expiries_, [&](const RevisionExpiry& expiry) { return expiry.id == id; });
   newest_ = entries_.empty() ? 0 : entries_.rbegin()->first;
@@ -90,7 +94,7 @@ bool RevisionTable::note_change(PageId page, CommitNumber from, CommitNumber unt
   return from != 0 && add_share(from, until, {bytes, 1});
 }
 
-RevisionList RevisionTable::list() const {
+RevisionList RevisionTable::list(std::optional<CommitNumber> at) const {
   RevisionList list;
   std::vector<RevisionInfo>& all = list.all;
   const MutexLock lock(mutex_);
@@ -108,6 +112,12 @@ RevisionList RevisionTable::list() const {
     if (end - first == 1) first->own_bytes += share.bytes;
   }
   for (std::size_t i = 1; i < all.size(); ++i) all[i].bytes += all[i - 1].bytes;
+  if (!at || *at >= through_) return list;
+  for (auto next = lately_dropped_.upper_bound(*at); next != lately_dropped_.end(); ++next) {
+    all.push_back(next->second);
+  }
+  std::erase_if(all, [&](const RevisionInfo& info) { return info.commit > *at; });
+  std::ranges::sort(all, {}, &RevisionInfo::commit);
   return list;
 }
 

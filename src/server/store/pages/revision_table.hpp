@@ -50,7 +50,7 @@ class RevisionTable {
   void forget_promises();
 
   // These two are as in Store.
-  [[nodiscard]] RevisionList list() const;
+  [[nodiscard]] RevisionList list(std::optional<CommitNumber> at = {}) const;
   [[nodiscard]] std::optional<OpenRevision> open(const Revision& wanted) const;
 
   [[nodiscard]] SavedRevisions save() const;
@@ -81,6 +81,8 @@ class RevisionTable {
 
   mutable Mutex mutex_;
   std::map<CommitNumber, Entry> entries_ STRAKE_GUARDED_BY(mutex_);
+  // The last few that were dropped, by the commit that did so.
+  std::map<CommitNumber, RevisionInfo> lately_dropped_ STRAKE_GUARDED_BY(mutex_);
   std::vector<RevisionExpiry> expiries_ STRAKE_GUARDED_BY(mutex_);
   std::map<Sharers, Share> shares_ STRAKE_GUARDED_BY(mutex_);
   HashMap<PageId, std::uint64_t> promised_ STRAKE_GUARDED_BY(mutex_);
