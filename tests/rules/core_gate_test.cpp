@@ -211,6 +211,13 @@ TEST_F(FullWindow, HoldsBackNoUpdateThatHasBegunAndNoRerunUpkeepOrCommit) {
   EXPECT_EQ(answers(waiting), 0U);
 }
 
+TEST_F(FullWindow, KeepsNoSeatForACommitInTheLog) {
+  const Client waiting = opener();
+  write_object();
+  send(seated.front(), {.request = protocol::Commit{7, 1, {}}});
+  EXPECT_EQ(answers(waiting), 1U);
+}
+
 TEST_F(FullWindow, HoldsBackNoAnswerToACallback) {
   const Client holder = client();
   send(holder, {.renew = Time(),

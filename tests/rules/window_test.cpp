@@ -8,7 +8,7 @@ namespace strake::core {
 namespace {
 
 // A model of a server with an endless backlog. Each update needs `work` of the core, and spends
-// `elsewhere` at its client, on the wire or in the log.
+// `elsewhere` at its client or on the wire.
 class WindowUnderLoad : public testing::Test {
  protected:
   struct Outcome {

@@ -42,7 +42,7 @@ struct AdmissionControl {
     return seats.holds_back(transaction) || start.holds_back(transaction, now);
   }
   void on_end(Transaction& transaction) {
-    seats.on_end(transaction);
+    seats.leave(transaction);
     start.release(transaction);
     arrival.on_end(transaction);
     log.on_end(transaction);

@@ -39,9 +39,9 @@ Transaction* SeatLine::take_next(Time now) {
   return next;
 }
 
-void SeatLine::on_end(Transaction& transaction) {
+void SeatLine::leave(Transaction& transaction) {
   release(transaction);
-  if (const auto era = transaction.admission.seated_in) window_.leave(*era);
+  if (const auto era = std::exchange(transaction.admission.seated_in, {})) window_.leave(*era);
 }
 
 }  // namespace strake::core

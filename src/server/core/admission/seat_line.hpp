@@ -9,6 +9,8 @@ namespace strake::core {
 // reruns that this causes would keep the server overloaded (journal/190).
 //
 // 1. An update takes a seat in the Window as it begins, or else waits for one, in order.
+//    It leaves as it enters the log. So a slow disk fills no seats, and nor do the commits that
+//    come in one message, which cannot be held back.
 // 2. Reruns and upkeep never wait. Nor do far updates, which take no seat.
 // 3. One that waits takes no locks but for what it has read from its cache. It starts at once if
 //    anybody comes to wait for those, if it commits, or if it runs within another update.
@@ -23,7 +25,7 @@ class SeatLine {
   bool release(Transaction& transaction);
   // The one that may start now, or null.
   [[nodiscard]] Transaction* take_next(Time now);
-  void on_end(Transaction& transaction);
+  void leave(Transaction& transaction);
   void note_queueing(Duration waited) { window_.note_queueing(waited); }
 
   [[nodiscard]] Time next_timer() const { return line_.empty() ? never : window_.next_change(); }

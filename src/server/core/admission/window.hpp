@@ -8,7 +8,7 @@ namespace strake::core {
 
 // How many updates may be at work at once: enough to keep the server busy, and few enough that
 // their messages hardly queue there. Each has a *seat*. As in TCP Vegas, the window follows the
-// length of the queue, so distance, thought, the disk and waits for locks do not narrow it.
+// length of the queue, so distance, thought and waits for locks do not narrow it.
 //
 // 1. After each interval, it narrows by half of the average queue's excess over `usual_queue`, or
 //    widens by half of its shortfall. While there is hardly any queue it grows

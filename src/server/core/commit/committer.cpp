@@ -263,6 +263,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
   plan_handover(transaction, now);
   transactions_.locks().certify(transaction);
   transaction.phase = Phase::logged;
+  admission_.seats.leave(transaction);
   transaction.timeline.enter(Timeline::Stage::log, now);
   session.logged.add(sequences::ordinal(session.id, sequence));
   check_outs_.on_logged(transaction, last_commit_ + 1);
