@@ -55,7 +55,7 @@ bool LockTable::try_grant(Locker& locker, Entry& entry, const Lock& lock, Time n
 
 std::optional<ObjectId> LockTable::written_by_sole(const Slot& slot, PageId page,
                                                    const ObjectSet& read) {
-  const auto serial = read.overlap(slot.sole->sole_.lock(slot.place).write.objects);
+  const auto serial = slot.sole->sole_.first_written(slot.place, read);
   return serial ? std::optional(object_id(page, *serial)) : std::nullopt;
 }
 

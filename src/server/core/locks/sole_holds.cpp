@@ -23,19 +23,23 @@ bool covers(std::span<const ObjectSet::Range> held, std::span<const ObjectSet::R
   return true;
 }
 
+void make_room(auto& items, std::size_t more) {
+  if (items.size() + more > items.capacity()) items.reserve(2 * (items.size() + more));
+}
+
 }  // namespace
 
 void SoleHolds::reserve(std::size_t pages) {
-  const auto make_room = [](auto& items, std::size_t more) {
-    if (items.size() + more > items.capacity()) items.reserve(2 * (items.size() + more));
-  };
   make_room(grants_, pages);
   make_room(ranges_, 2 * pages);
 }
 
 SoleHolds::Place SoleHolds::add(PageId page, const ObjectSet* read, const ObjectSet* write,
                                 Time now) {
-  return append({.when = now, .page = page}, ranges_of(read), ranges_of(write));
+  Grant grant{.when = now, .page = page, .first_range = static_cast<std::uint32_t>(ranges_.size())};
+  grant.reads = append_union({}, ranges_of(read));
+  grant.writes = append_union({}, ranges_of(write));
+  return append(grant);
 }
 
 std::optional<SoleHolds::Place> SoleHolds::widen(Place held, const ObjectSet* read,
@@ -47,31 +51,36 @@ std::optional<SoleHolds::Place> SoleHolds::widen(Place held, const ObjectSet* re
   if (last.depth + 1U == most_grants || last.reads + last.writes > most_ranges_copied)
     return std::nullopt;
   // The held ranges must stay where they are while they are copied.
-  reserve(last.reads + last.writes + ranges_of(read).size() + ranges_of(write).size());
-  const auto joined = [](Ranges old, const ObjectSet* more, ObjectSet& both) {
-    if (more == nullptr) return old;
-    if (old.empty()) return ranges_of(more);
-    both = set_of(old);
-    both.add(*more);
-    return ranges_of(&both);
-  };
-  ObjectSet all_read;
-  ObjectSet all_written;
+  make_room(ranges_, last.reads + last.writes + ranges_of(read).size() + ranges_of(write).size());
   remove(held);
-  return append({.when = now,
-                 .page = last.page,
-                 .previous = held,
-                 .depth = static_cast<std::uint8_t>(last.depth + 1)},
-                joined(read_by(last), reads_more ? read : nullptr, all_read),
-                joined(written_by(last), writes_more ? write : nullptr, all_written));
+  Grant grant{.when = now,
+              .page = last.page,
+              .previous = held,
+              .first_range = static_cast<std::uint32_t>(ranges_.size()),
+              .depth = static_cast<std::uint8_t>(last.depth + 1)};
+  grant.reads = append_union(read_by(last), ranges_of(read));
+  grant.writes = append_union(written_by(last), ranges_of(write));
+  return append(grant);
 }
 
-SoleHolds::Place SoleHolds::append(Grant grant, Ranges read, Ranges write) {
-  grant.first_range = static_cast<std::uint32_t>(ranges_.size());
-  grant.reads = static_cast<std::uint32_t>(read.size());
-  grant.writes = static_cast<std::uint32_t>(write.size());
-  for (const ObjectSet::Range range : read) ranges_.push_back(range);
-  for (const ObjectSet::Range range : write) ranges_.push_back(range);
+std::uint32_t SoleHolds::append_union(Ranges one, Ranges other) {
+  std::uint32_t count = 0;
+  while (!one.empty() || !other.empty()) {
+    const bool is_one = other.empty() || (!one.empty() && one.front().first < other.front().first);
+    Ranges& lower = is_one ? one : other;
+    const ObjectSet::Range next = lower.front();
+    lower = lower.subspan(1);
+    if (count > 0 && next.first <= std::uint64_t{ranges_.back().last} + 1) {
+      ranges_.back().last = std::max(ranges_.back().last, next.last);
+    } else {
+      ranges_.push_back(next);
+      ++count;
+    }
+  }
+  return count;
+}
+
+SoleHolds::Place SoleHolds::append(const Grant& grant) {
   grants_.push_back(grant);
   const std::size_t runs = std::max(grant.reads, grant.writes);
   ++pages_;
@@ -88,6 +97,16 @@ void SoleHolds::remove(Place place) {
   runs_ -= runs;
   weight_ -= Lock::weight_of(runs);
   weight_ += sizeof(Grant) + (grant.reads + grant.writes) * sizeof(ObjectSet::Range);
+}
+
+std::optional<Serial> SoleHolds::first_written(Place place, const ObjectSet& among) const {
+  auto next = among.ranges().begin();
+  for (const auto [first, last] : written_by(grants_[place])) {
+    while (next != among.ranges().end() && next->last < first) ++next;
+    if (next == among.ranges().end()) break;
+    if (next->first <= last) return std::max(first, next->first);
+  }
+  return std::nullopt;
 }
 
 Lock SoleHolds::lock(Place place) const {

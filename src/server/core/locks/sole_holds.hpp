@@ -36,6 +36,7 @@ class SoleHolds {
   }
 
   [[nodiscard]] Lock lock(Place place) const;
+  [[nodiscard]] std::optional<Serial> first_written(Place place, const ObjectSet& among) const;
   [[nodiscard]] bool writes(Place place) const { return grants_[place].writes > 0; }
   // Calls `each(Time, Lock)` for the grants that made the hold, oldest first.
   template <class Each>
@@ -83,7 +84,9 @@ class SoleHolds {
   [[nodiscard]] Ranges written_by(const Grant& grant) const {
     return {ranges_.data() + grant.first_range + grant.reads, grant.writes};
   }
-  Place append(Grant grant, Ranges read, Ranges write);
+  // Says how many ranges that took.
+  std::uint32_t append_union(Ranges one, Ranges other);
+  Place append(const Grant& grant);
 
   std::size_t pages_ = 0;
   std::size_t runs_ = 0;
