@@ -1,6 +1,7 @@
 // Which of the pages that it fetches a client has tracked. This steers costs, never answers.
 #include "engine/cache/newcomers.hpp"
 
+#include "base/probe.hpp"
 #include "rules/traffic_stage.hpp"
 
 namespace strake::sim {
@@ -74,7 +75,7 @@ TEST_F(NewcomerAccounts, TellPagesThatComeBackUnchangedFromThoseThatDoNot) {
 class PassingPages : public TrafficStage {
  protected:
   PassingPages() {
-    for (const ObjectId id : fill(new_file(), 400, limits::page / 2)) {
+    for (const ObjectId id : overwritten) {
       pass(moment);
       std::ignore = cold.read(id);
       a.write({id}, "overwritten");
@@ -100,6 +101,8 @@ class PassingPages : public TrafficStage {
     for (; id != ObjectId{}; ++links) id = load<ObjectId>(view.read(id).data());
     return links;
   }
+
+  const std::vector<ObjectId> overwritten = fill(new_file(), 400, limits::page / 2);
 };
 
 TEST_F(PassingPages, CostTheirReaderNoCallbackAndAreReadAfresh) {
@@ -120,6 +123,13 @@ TEST_F(PassingPages, AreCachedOnceTheyComeBack) {
   EXPECT_TRUE(is_sent());
   EXPECT_TRUE(is_sent());
   EXPECT_FALSE(is_sent());
+}
+
+TEST_F(PassingPages, ComeWithNoSearchForWhatHasChanged) {
+  const auto searches = [] { return probes().at("copy refreshed by its changes").load(); };
+  const std::uint64_t before = searches();
+  EXPECT_EQ(cold.read(overwritten[100]), "overwritten");
+  EXPECT_EQ(searches(), before);
 }
 
 TEST_F(PassingPages, AreStillFollowedForAView) {

@@ -346,11 +346,13 @@ void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
 void Session::add_bases(Fetch& fetch, const Footprint& reader, Call& call) {
   call.bases.reserve(fetch.pages.size() + fetch.upkeep.size());
   std::size_t ranges = 0;
-  const auto add_base = [&](PageRequest& request, bool even_if_tracked) {
+  const auto add_base = [&](PageRequest& request, bool is_named) {
     Part& base = call.bases.emplace_back(request.page, Part{}).second;
     const PageCache::Copy* copy = request.base ? nullptr : cache_.find(request.page);
-    if (copy == nullptr || (copy->tracked() && !even_if_tracked)) return;
+    if (copy == nullptr || (copy->tracked() && !is_named)) return;
     if (reader.snapshot && copy->version > *reader.snapshot) return;  // N10
+    // Finding what has changed since would cost the server more than sending the objects.
+    if (is_named && request.part && !cache_.welcomes(request.page, copy)) return;
     if (ranges + copy->known.ranges().size() > most_base_ranges) return;
     ranges += copy->known.ranges().size();
     base = static_cast<const Part&>(*copy);
