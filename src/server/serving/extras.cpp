@@ -64,6 +64,7 @@ void Extras::keep(Addition& addition, const PageView& image) {
 }
 
 void Extras::warm(std::span<const ObjectId> ids) {
+  if (ids.size() < 2) return;
   source_.warm(ids, page_of);
   for (const ObjectId id : ids) {
     const Addition* addition = find_or_load(page_of(id));

@@ -45,7 +45,7 @@ class PageSource {
       const PageId page = page_of_item(*item);
       if (pages.empty() || pages.back() != page) pages.push_back(page);
     }
-    if (!pages.empty()) store_.warm({pages.data(), pages.size()});
+    if (pages.size() > 1) store_.warm({pages.data(), pages.size()});
   }
   [[nodiscard]] bool forbids(PageId page) const { return !core::may_read(rights_, page); }
   // What is sent in place of such a page: a remnant that throws Denied, and that no cache keeps.
