@@ -35,7 +35,7 @@ An account spends what it earns, so 2.5 copies are still tracked in vain, with 5
 
 ## What each change gains
 
-They were counted together, but each moves its own counts.
+They were counted together. Each moves its own counts, but for the two about retaining, whose shares of the callbacks were not told apart.
 
 | Change | Profile | Before | After |
 |---|---|---|---|
@@ -86,3 +86,4 @@ The design checks' scans are left out. Heartbeats, evictions and the ends of vie
 ## The simulator checks notices
 
 N18 had no checker of its own. `CopyChecker` works out from the messages alone the most that each client can know of each page. It requires a notice of every commit to any of that, in the first message whose state holds the commit.
+We took out N18's five parts in turn, and ran 150 seeds. Without replies, bases or a session's own commits, 40, 91 and 4 seeds failed. No seed noticed the loss of what a notice's redo teaches, or of a clear, so those two still rest on scripts.
