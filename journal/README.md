@@ -192,10 +192,10 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 170 [A cluster on six machines](170-a-cluster-on-six-machines.md)
 - 175 [A worker borrows the log's CPU](175-the-logs-cpu-under-load.md)
 - 176 [The cost of an exchange, and why it barely moved](176-the-cost-of-an-exchange.md)
+- 185 [Pages that pass the cache by](185-pages-that-pass-the-cache-by.md)
 - 190 [A window of updates](190-a-window-of-updates.md)
 - 191 [False turns at a hot page](191-false-turns.md)
 - 192 [Whose wait a silent or distant client becomes](192-silent-and-distant-clients.md)
-- 185 [Pages that pass the cache by](185-pages-that-pass-the-cache-by.md)
 - 195 [The client's CPU, again](195-the-clients-cpu-again.md)
 - 196 [Imports of keys, again](196-imports-again.md)
 - 200 [Readers on a standby](200-readers-on-a-standby.md)
