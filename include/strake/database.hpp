@@ -174,7 +174,7 @@ class Database {
   // update() does.
   Revision create_revision(std::string_view name);
   // The server drops this one by itself after so long. Throws Misuse unless that is from 1 ms to
-  // 100 years.
+  // 30 years.
   Revision create_revision(std::string_view name, std::chrono::milliseconds expires_after);
   // For administrators. Its open views get SnapshotExpired. Throws NotFound or Denied.
   void drop_revision(const Revision& revision);

@@ -49,3 +49,20 @@ def test_grants_and_owners_reach_a_joiner_and_outlast_failovers():
         assert "may not" in denial(write, sub, secret, b"mine")
         assert read(admin, secret) == bytes(200_000 + number)
         primary.start()
+
+
+def test_a_grant_that_may_yet_take_effect_says_so():
+    cluster = Cluster()
+    cluster.form()
+    primary = cluster.primary()
+    strake.connect(cluster.url).update(lambda tx: tx.create_file("deck"))
+    succeed(cli("user", "add", primary.folder, "sub", "--role", "limited"))
+    one, other = cluster.others(primary)
+    with one.frozen(), other.frozen():
+        ran = cli("grant", "sub", "write", "deck", "--url", cluster.url, "--timeout", "2")
+    cluster.await_whole()
+    if ran.returncode == 4:  # The primary had stopped serving before the command reached it.
+        assert "deck" not in succeed(cluster.cli("grants"))
+    else:
+        assert ran.returncode == 6 and "may yet make the change" in ran.stderr, ran
+    succeed(cluster.cli("grant", "sub", "write", "deck"))

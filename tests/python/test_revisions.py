@@ -11,7 +11,9 @@ EXAMPLE = Path(__file__).parent / "../../examples/design_freeze.py"
 
 class RevisionTest(ServerTest):
     def test_one_that_has_expired_gives_up_its_name(self):
-        self.assertRaises(strake.Misuse, self.db.create_revision, "nightly", expires_after=0)
+        for time_out_of_range in (0, 1e10, float("inf")):
+            with self.assertRaises(strake.Misuse):
+                self.db.create_revision("nightly", expires_after=time_out_of_range)
         first = self.db.create_revision("nightly", expires_after=0.001)
         while first in [listed.revision for listed in self.db.revisions()]:
             time.sleep(0.01)

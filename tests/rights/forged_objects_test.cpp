@@ -168,7 +168,8 @@ TEST_F(ForgedObjects, ARecordIsGoneOnceItIsPublished) {
 TEST_F(ForgedObjects, TwoCommitsAtOnceCannotBothPublishOneUpload) {
   const ObjectId record = commit_record();
   const std::array heirs{deck.parts[0], deck.parts[1000]};
-  // A reader holds both up, until each has arrived.
+  const Buffer stub = stored(record);
+  // A reader holds both up until each has arrived, unless it is overruled first.
   RawClient raw(sub_url);
   const protocol::PageObjects read_lock{page_of(record), ObjectSet(record_serial)};
   std::ignore = raw.ask(
@@ -179,7 +180,7 @@ TEST_F(ForgedObjects, TwoCommitsAtOnceCannotBothPublishOneUpload) {
     add_order(redo, publishing(record, heir));
     const auto erase_record = [&] { redo.erase(record); };
     if (record < heir) erase_record();
-    redo.put(heir, Kind::stub, stored(record).bytes());
+    redo.put(heir, Kind::stub, stub.bytes());
     if (record > heir) erase_record();
     raw.send(
         {.disclosure = {.begun = {{key}}}, .request = protocol::Commit{key, key, redo.finish()}});

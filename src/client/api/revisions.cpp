@@ -179,7 +179,7 @@ Revision Database::create_revision(std::string_view name) {
 
 Revision Database::create_revision(std::string_view name, std::chrono::milliseconds expires_after) {
   if (expires_after.count() <= 0 || expires_after > protocol::longest_expiry) {
-    throw Misuse("a revision may expire after 1 ms to 100 years; give no time to keep it for good");
+    throw Misuse("a revision may expire after 1 ms to 30 years; give no time to keep it for good");
   }
   return make_revision(client(), name, expires_after);
 }

@@ -15,7 +15,7 @@ struct RevisionChange {
   std::optional<std::chrono::milliseconds> expires_after{};
 };
 
-inline constexpr std::chrono::milliseconds longest_expiry = std::chrono::years(100);
+inline constexpr std::chrono::milliseconds longest_expiry = std::chrono::years(30);
 
 struct ListRevisions {};  // Answered by Revisions.
 

@@ -34,7 +34,8 @@ constexpr std::array kinds = {
     Kind{4, is<Unavailable>, "the server is out of reach; nothing was committed"},
     Kind{5, is<Denied>, "the wrong server, account or secret, or the account lacks the right"},
     Kind{6, is<OutcomeUnknown>,
-         "a commit was not answered, so ask `strake outcome ID`; or `strake user` was not, so "
+         "a commit was not answered, so ask `strake outcome ID`; or a change to accounts or grants "
+         "was not, so "
          "repeat it"},
     Kind{7, is<Conflict>, "the transaction kept losing to others"},
     Kind{8, is<Claimed>, "someone has claimed the object"},

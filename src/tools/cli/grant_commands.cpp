@@ -40,8 +40,17 @@ Grant resolve(const ClientPointer& client, const NamedGrant& named, const Grants
   throw NotFound(fmt::format("there is no {} named {:?}", noun_for(kind), wanted), {});
 }
 
+protocol::GrantsChanged ask_for(client::Client& client, GrantChange wanted) try {
+  return client.change_grants(std::move(wanted));
+} catch (const Unavailable& error) {
+  throw OutcomeUnknown(
+      fmt::format("the server may yet make the change; repeat the command. It failed as {}",
+                  error.what()),
+      {});
+}
+
 void change(client::Client& client, GrantChange wanted, std::string_view if_unchanged) {
-  const auto [changed, unarchived] = client.change_grants(std::move(wanted));
+  const auto [changed, unarchived] = ask_for(client, std::move(wanted));
   if (!changed) fmt::print(stderr, "Nothing has changed: {}\n", printable(if_unchanged));
   if (unarchived) {
     fmt::print(stderr,

@@ -43,7 +43,7 @@ std::string revisions_json(const protocol::Revisions& revisions) {
 std::string revisions_table(const protocol::Revisions& revisions) {
   if (revisions.all.empty()) return "There are no revisions\n";
   const auto row = [](const auto&... cells) {
-    return fmt::format("{:24}  {:24}  {:>10}  {:>10}  {:>10}  {:12}  {}\n", cells...);
+    return fmt::format("{:30}  {:30}  {:>10}  {:>10}  {:>10}  {:12}  {}\n", cells...);
   };
   std::string text = row("CREATED", "EXPIRES", "COMMIT", "SIZE", "OWN SIZE", "ACCOUNT", "NAME");
   for (const RevisionInfo& info : revisions.all) {

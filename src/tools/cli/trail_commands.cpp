@@ -60,7 +60,7 @@ const char* kind_of_change(const TrailEntry& entry) {
 // The label comes last, since it may be of any width.
 template <class... Cells>
 std::string change_row(const Cells&... cells) {
-  return fmt::format("{:24}  {:>10}  {:7}  {:12}  {}\n", cells...);
+  return fmt::format("{:30}  {:>10}  {:7}  {:12}  {}\n", cells...);
 }
 
 }  // namespace

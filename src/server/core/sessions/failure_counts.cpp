@@ -57,6 +57,7 @@ void FailureCounts::add(Cause cause) {
 
 std::vector<std::pair<const char*, std::uint64_t>> FailureCounts::all() const {
   std::vector<std::pair<const char*, std::uint64_t>> named;
+  named.reserve(causes.size());
   for (std::size_t i = 0; i < causes.size(); ++i) named.emplace_back(causes[i], counts_[i]);
   return named;
 }
