@@ -2,8 +2,6 @@
 
 #include <pthread.h>
 
-#include <cerrno>
-
 #include "base/check.hpp"
 #include "sim/scheduler.hpp"
 
@@ -44,7 +42,6 @@ int __wrap_pthread_mutex_lock(pthread_mutex_t* mutex) {
 }
 
 int __wrap_pthread_mutex_trylock(pthread_mutex_t* mutex) {
-  if (!is_latch(mutex) && strake::sim::Scheduler::feigns_busy_mutex()) return EBUSY;
   return note(mutex, __real_pthread_mutex_trylock(mutex), 1);
 }
 

@@ -95,11 +95,6 @@ void Scheduler::maybe_preempt() {
   }
 }
 
-bool Scheduler::feigns_busy_mutex() {
-  Scheduler* const self = in_task_;
-  return self != nullptr && self->preemption_odds != 0 && self->dice_.percent(40);
-}
-
 void Scheduler::await_release(const void* latch) {
   newest_->awaiting_latches_.emplace_back(latch, newest_->waker());
   newest_->suspend();

@@ -58,9 +58,6 @@ class Scheduler {
 
   // With one chance in `preemption_odds`, unless that is zero, delays the running task.
   static void maybe_preempt();
-  // No task is interrupted while it holds a mutex. So where others may be, this says at times that
-  // one has been.
-  [[nodiscard]] static bool feigns_busy_mutex();
   // Suspends the caller until note_release() of the same latch.
   static void await_release(const void* latch);
   static void note_release(const void* latch);

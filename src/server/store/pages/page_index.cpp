@@ -31,13 +31,8 @@ Recipe recipe_of(const KeptImage& image) {
 // table and the totals into line with the chain.
 class PageIndex::Access {
  public:
-  Access(PageIndex& index, PageId id) : Access(index, id, locked(index.current_shard_of(id))) {}
-  // Takes over the lock of the page's shard.
-  Access(PageIndex& index, PageId id, Shard& shard) STRAKE_UNCHECKED
-      : index_(index),
-        id_(id),
-        shard_(shard),
-        lock_(shard_.mutex, std::adopt_lock) {
+  Access(PageIndex& index, PageId id)
+      : index_(index), id_(id), shard_(index.shard_of(id)), lock_(shard_.mutex) {
     chain_ = shard_.chains.find(id);
     if (chain_ == shard_.chains.end()) {
       const PageTable& table = index.table_;
@@ -86,14 +81,6 @@ class PageIndex::Access {
     if (version.cached || !page.whole() || index_.reclaimer_.overdue_bytes() > 0) return;
     if (chain().cache(version, shard_.cache, id_, page)) index_.live_.rebase(chain(), version);
     cache_grew_ = true;
-  }
-
-  // As in PageIndex, unless another thread has got there first.
-  bool append(DeferredChanges::Entry entry) {
-    if (entry.commit <= chain().newest().commit) return false;
-    const bool build = chain().append(entry.commit, std::move(entry.change), entry.growth);
-    if (chain().live.page) advance_live();
-    return build && !chain().live.page;
   }
 
   // Has a live page follow the version that has just been appended.
@@ -237,11 +224,6 @@ class PageIndex::Access {
   }
 
  private:
-  static Shard& locked(Shard& shard) {
-    std::ignore = lock(shard, Wait::yes);
-    return shard;
-  }
-
   // Returns the memory of the shard's packed versions, and the disk of this page's versions there.
   SpaceUse pack() {
     shard_.mutex.assume_held();
@@ -271,23 +253,22 @@ class PageIndex::Access {
 
 // Lends the chains of a few pages at once. Taking a mutex waits for all earlier memory misses, so
 // it takes all the mutexes first. It waits for none while it holds another, and so may stop short.
-// One that may not wait at all passes over the pages of a busy shard, as if they had no chains.
 class PageIndex::Glance {
  public:
-  Glance(PageIndex& index, std::span<const PageId> ids, Wait wait) STRAKE_UNCHECKED
-      : index_(index) {
+  Glance(PageIndex& index, std::span<const PageId> ids) STRAKE_UNCHECKED : index_(index) {
     std::size_t count = 0;
     for (const PageId id : ids) {
-      if ((held_ & bit_of(id)) != 0 || lock(index.shard_of(id), held_ == 0 ? wait : Wait::no)) {
-        held_ |= bit_of(id);
-      } else if (wait == Wait::yes) {
+      Mutex& mutex = index.shard_of(id).mutex;
+      if (held_ == 0) {
+        mutex.lock();
+      } else if ((held_ & bit_of(id)) == 0 && !mutex.try_lock()) {
         break;
       }
+      held_ |= bit_of(id);
       ++count;
     }
     for (const PageId id : ids.first(count)) {
-      const Chain* chain = chains.emplace_back(
-          (held_ & bit_of(id)) != 0 ? find_in(index.shard_of(id).chains, id) : nullptr);
+      const Chain* chain = chains.emplace_back(find_in(index.shard_of(id).chains, id));
       if (chain != nullptr) warm_one(*chain);
     }
   }
@@ -325,7 +306,7 @@ void PageIndex::warm_for_append(std::span<const PageRedo* const> changes) {
     table_.warm_head(change->page);
     live_.table().warm_place(change->page);
   }
-  const Glance glance(*this, {ids.data(), ids.size()}, Wait::no);
+  const Glance glance(*this, {ids.data(), ids.size()});
   for (const Chain* chain : glance.chains) {
     if (chain != nullptr) chain->warm_end();
   }
@@ -336,39 +317,12 @@ void PageIndex::warm_for_append(std::span<const PageRedo* const> changes) {
 }
 
 bool PageIndex::append(PageId id, CommitNumber commit, Change change, std::size_t growth) {
-  const CommitNumber newest = head(id).newest;
-  if (commit <= newest) return false;
-  revisions_.note_change(id, newest, commit, left_by_change(id));
-  DeferredChanges::Entry entry{id, commit, std::move(change), growth};
-  if (catch_up(shard_number(id), Wait::no) && lock(shard_of(id), Wait::no)) {
-    return Access(*this, id, shard_of(id)).append(std::move(entry));
-  }
-  return !deferred_.add(entry) && Access(*this, id).append(std::move(entry));
-}
-
-void PageIndex::finish_appends() {
-  for (std::uint64_t shards = deferred_.shards_behind(); shards != 0; shards &= shards - 1) {
-    catch_up(std::countr_zero(shards), Wait::no);
-  }
-}
-
-bool PageIndex::lock(Shard& shard, Wait wait) STRAKE_UNCHECKED {
-  if (wait == Wait::no) return shard.mutex.try_lock();
-  shard.mutex.lock();
-  return true;
-}
-
-// A version that it appends is not built at once, even if it should be. A later one will be.
-bool PageIndex::catch_up(std::size_t shard, Wait wait) {
-  while (deferred_.is_behind(shard)) {
-    const auto entry = deferred_.first(shard);
-    if (!entry) break;
-    if (!lock(shards_[shard], wait)) return false;
-    if (wait == Wait::yes) probe<"deferred change appended on demand">();
-    Access(*this, entry->page, shards_[shard]).append(*entry);
-    deferred_.remove(entry->page, entry->commit);
-  }
-  return true;
+  if (commit <= head(id).newest) return false;
+  revisions_.note_change(id, head(id).newest, commit, left_by_change(id));
+  Access access(*this, id);
+  const bool build = access.chain().append(commit, std::move(change), growth);
+  if (access.chain().live.page) access.advance_live();
+  return build && !access.chain().live.page;
 }
 
 std::uint64_t PageIndex::left_by_change(PageId id) const {
@@ -411,7 +365,7 @@ std::optional<ObjectSet> PageIndex::changed_between(PageId id, CommitNumber afte
     if (changed || after < live->folded()) return changed;
   }
   if (!known.dirty) return std::nullopt;
-  Shard& shard = current_shard_of(id);
+  Shard& shard = shard_of(id);
   const MutexLock lock(shard.mutex);
   const Chain* chain = find_in(shard.chains, id);
   return chain != nullptr ? chain->changed_between(after, through) : std::nullopt;
@@ -423,11 +377,8 @@ std::vector<PageId> PageIndex::unfolded_among(std::span<const PageChange> change
   while (!changes.empty()) {
     const auto some = changes.first(std::min(changes.size(), warmed_together));
     SmallVector<PageId, warmed_together> ids;
-    for (const PageChange& change : some) {
-      ids.push_back(change.page);
-      catch_up(shard_number(change.page), Wait::yes);
-    }
-    const Glance glance(*this, {ids.data(), ids.size()}, Wait::yes);
+    for (const PageChange& change : some) ids.push_back(change.page);
+    const Glance glance(*this, {ids.data(), ids.size()});
     changes = changes.subspan(glance.chains.size());
     for (const Chain* chain : glance.chains) {
       if (chain != nullptr) warm_one(chain->base().commit);
@@ -469,21 +420,21 @@ void PageIndex::warm_live(std::span<const PageId> ids) const {
 }
 
 std::optional<Recipe> PageIndex::recipe(PageId id, CommitNumber as_of, Use use) {
-  Shard& shard = current_shard_of(id);
+  Shard& shard = shard_of(id);
   MutexLock lock(shard.mutex);
   const auto from = [&](Chain& chain) {
     if (const auto kept = kept_instead_of(chain, id, as_of)) return std::optional(recipe_of(*kept));
     const Version* version = chain.as_of(as_of);
     return version ? std::optional(chain.recipe(id, *version, use)) : std::nullopt;
   };
-  if (as_of < table_.head(id).newest && shard.packed_versions.has(id)) {
+  if (as_of < head(id).newest && shard.packed_versions.has(id)) {
     lock.unlock();
     return from(Access(*this, id).chain());
   }
   if (const auto found = shard.chains.find(id); found != shard.chains.end()) {
     return from(found->second);
   }
-  Chain idle(table_.head(id).newest, table_.location(id));
+  Chain idle(head(id).newest, table_.location(id));
   return from(idle);
 }
 
@@ -634,7 +585,6 @@ void PageIndex::trim(Shard& shard) {
 void PageIndex::balance_memory(std::uint64_t backlog_bytes, std::uint64_t backlog_limit,
                                std::optional<HeapUse> heap) {
   reclaimer_.collect();
-  finish_appends();
   backlog_room_ = std::max(backlog_bytes, backlog_limit);
   std::array<std::int64_t, shard_count> current{};
   std::uint64_t counted = table_bytes() + backlog_bytes + old_memory_;
@@ -679,7 +629,7 @@ std::vector<ExtentIndex> PageIndex::written_extents() const {
 }
 
 PageRow PageIndex::row(Shard& shard, PageId id) const {
-  const auto known = table_.head(id);
+  const auto known = head(id);
   return {known.dirty ? shard.chains.at(id).base().commit : CommitNumber{known.newest},
           table_.location(id).bits()};
 }
@@ -690,7 +640,7 @@ void PageIndex::copy_rows(PageId first, std::span<PageRow> rows, std::vector<Kep
   Shard& shard = shard_of(first);
   const MutexLock lock(shard.mutex);
   for (PageId id = first; id - first < rows.size(); ++id) {
-    if (table_.head(id).dirty) warm_one(shard.chains.at(id).base().commit);
+    if (head(id).dirty) warm_one(shard.chains.at(id).base().commit);
   }
   for (PageRow& copy : rows) {
     if (!shard.kept.empty()) std::ranges::move(shard.kept.of(first), std::back_inserter(kept));

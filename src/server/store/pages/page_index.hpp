@@ -5,7 +5,6 @@
 #include "store/pages/aside.hpp"
 #include "store/pages/chain.hpp"
 #include "store/pages/damage.hpp"
-#include "store/pages/deferred_changes.hpp"
 #include "store/pages/kept_images.hpp"
 #include "store/pages/live_pages.hpp"
 #include "store/pages/memory_budget.hpp"
@@ -39,12 +38,10 @@ class PageIndex {
   void warm_for_append(std::span<const PageRedo* const> changes);
 
   // Indexes forced redo, unless the base image already holds it. Says whether the new version
-  // should be built at once. It seldom waits for another thread: see DeferredChanges.
+  // should be built at once.
   bool append(PageId id, CommitNumber commit, Change change, std::size_t growth);
-  // After some appends. It spares readers those that were deferred, if that takes no waiting.
-  void finish_appends();
 
-  [[nodiscard]] PageTable::Head head(PageId id) const { return deferred_.head(id, table_); }
+  [[nodiscard]] PageTable::Head head(PageId id) const { return table_.head(id); }
   [[nodiscard]] CommitNumber version(PageId id, CommitNumber as_of);
   // As in Chain.
   [[nodiscard]] std::optional<ObjectSet> changed_between(PageId id, CommitNumber after,
@@ -56,9 +53,7 @@ class PageIndex {
   [[nodiscard]] std::optional<std::uint64_t> measured_size(PageId id);
   // For a caller that holds a guard. The first takes no mutex, and may miss a page that is live.
   // The second makes it live if need be, unless it is not in memory or needs a later image.
-  [[nodiscard]] const LivePage* find_live(PageId id) const {
-    return deferred_.has(id) ? nullptr : live_.table().find(id);
-  }
+  [[nodiscard]] const LivePage* find_live(PageId id) const { return live_.table().find(id); }
   [[nodiscard]] const LivePage* make_live(PageId id);
   // Starts the memory misses of find_live() for several pages.
   void warm_live(std::span<const PageId> ids) const;
@@ -141,7 +136,7 @@ class PageIndex {
   [[nodiscard]] std::uint64_t cache_allowance() const;
 
  private:
-  static constexpr std::size_t shard_count = DeferredChanges::shards;
+  static constexpr std::size_t shard_count = 64;
   struct alignas(64) Shard {
     Mutex mutex;
     ImageCache cache STRAKE_GUARDED_BY(mutex);  // Outlives the chains, which own its entries.
@@ -157,17 +152,8 @@ class PageIndex {
   class Access;
   class Glance;
 
-  [[nodiscard]] static std::size_t shard_number(PageId id) { return DeferredChanges::shard_of(id); }
+  [[nodiscard]] static std::size_t shard_number(PageId id) { return extent_of(id) % shard_count; }
   [[nodiscard]] Shard& shard_of(PageId id) { return shards_[shard_number(id)]; }
-  // Appends the shard's deferred changes, and says whether it got through them all.
-  enum class Wait : std::uint8_t { no, yes };
-  bool catch_up(std::size_t shard, Wait wait);
-  // The page's shard, once its chains have all that has been indexed so far. It is not locked.
-  [[nodiscard]] Shard& current_shard_of(PageId id) {
-    catch_up(shard_number(id), Wait::yes);
-    return shard_of(id);
-  }
-  [[nodiscard]] static bool lock(Shard& shard, Wait wait);
   [[nodiscard]] PageRow row(Shard& shard, PageId id) const STRAKE_REQUIRES(shard.mutex);
   [[nodiscard]] std::int64_t shards_in_use() const;
   void trim(Shard& shard) STRAKE_REQUIRES(shard.mutex);
@@ -185,7 +171,6 @@ class PageIndex {
   Aside aside_{slabs_, [this](PageId id) { return keep_newest(id); }};
   RevisionTable revisions_;
   PageTable table_;
-  DeferredChanges deferred_;
   LivePages live_;
   std::array<Shard, shard_count> shards_;
   std::atomic<std::uint64_t> backlog_room_ = 0;

@@ -30,7 +30,6 @@ void Indexer::flush(Backlog::Entry& entry, bool serving, bool admitted) {
     entry.left_behind += index(some, serving, admitted);
     rest = rest.subspan(some.size());
   }
-  index_.finish_appends();
   parts_.clear();
   pending_.clear();
   if (pending_.capacity() > most_pending_kept) pending_.shrink_to_fit();
