@@ -96,7 +96,7 @@ TEST(LivePages, WithNoSpareMemoryEveryVersionOfABusyPageIsNearAnImage) {
     ImageCache cache;
     Chain chain(1, Location(0, Location::unit));
     for (CommitNumber commit = 2; commit <= 1000; ++commit) {
-      chain.append(commit, {.place = {.size = 8}}, 0);
+      chain.append(commit, {.place = {.size = 8}}, {.objects = ObjectSet(0)});
       if (commit % between_images == 0) chain.cache(*chain.exactly(commit), cache, 1, Page());
     }
     std::size_t kept = 0;

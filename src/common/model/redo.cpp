@@ -257,16 +257,6 @@ void apply_redo_to(Page& page, std::span<const Bytes> changes) {
   page = apply_redo(page, changes);
 }
 
-bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget) {
-  for (Bytes rest = records; !rest.empty(); --budget) {
-    if (budget == 0) return false;
-    const RedoRecord record = RedoRecord::take(rest);
-    if (record.operation == Operation::clear) changed = ObjectSet::all();
-    changed.add(record.object.serial);
-  }
-  return true;
-}
-
 Bytes first_records(Bytes records, std::size_t size) {
   std::size_t end = 0;
   for (Bytes rest = records; !rest.empty() && end < size;) {

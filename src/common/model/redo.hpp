@@ -84,9 +84,6 @@ class RedoBuilder {
 // Calls `each` for the objects that `redo` adds to.
 void for_each_adds(const PageRedo& redo, const std::function<void(ObjectId, Adds)>& each);
 [[nodiscard]] ObjectSet added_to_by(const PageRedo& redo);
-// Adds to `changed` the serials that a PageRedo's `records` change, and deducts their number from
-// `budget`. Fails if that runs out.
-[[nodiscard]] bool add_changed(Bytes records, ObjectSet& changed, std::size_t& budget);
 // `base` after each of `changes`, the `records` of its PageRedos, oldest first.
 [[nodiscard]] Page apply_redo(const Page& base, std::span<const Bytes> changes);
 // As `page = apply_redo(page, changes)`, but in place where it can be, as Splice says.

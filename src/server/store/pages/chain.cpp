@@ -2,6 +2,7 @@
 
 #include "base/check.hpp"
 #include "model/limits.hpp"
+#include "model/redo_record.hpp"
 
 namespace strake::storage {
 namespace {
@@ -64,17 +65,26 @@ Recipe Chain::recipe(PageId id, const Version& version, Use use) const {
 std::optional<ObjectSet> Chain::changed_between(CommitNumber after, CommitNumber through) const {
   if (after < base().commit) return std::nullopt;
   const auto versions = unfolded();
+  warm_all(versions, 1024);
   const auto first = std::ranges::upper_bound(versions, after, {}, &Version::commit);
   const auto end = std::ranges::upper_bound(first, versions.end(), through, {}, &Version::commit);
   if (std::cmp_greater(end - first, most_records_compared)) return std::nullopt;
-  for (const Version& version : std::span(first, end))
-    strake::warm(version.change.redo.bytes(), 2 * limits::kib);
-  ObjectSet changed;
-  std::size_t budget = most_records_compared;
+  SerialCollector changed;
+  SmallVector<Bytes, 32> unparsed;
   for (const Version& version : std::span(first, end)) {
-    if (!add_changed(version.change.redo.bytes(), changed, budget)) return std::nullopt;
+    changed.add(version.changed);
+    if (version.changed.empty())
+      strake::warm(unparsed.emplace_back(version.change.redo.bytes()), 2 * limits::kib);
   }
-  return changed;
+  for (std::size_t budget = most_records_compared; Bytes records : unparsed) {
+    while (!records.empty()) {
+      const RedoRecord record = RedoRecord::take(records);
+      if (record.operation == RedoRecord::Operation::clear) return ObjectSet::all();
+      if (budget-- == 0) return std::nullopt;
+      changed.add(record.object.serial);
+    }
+  }
+  return changed.finish();
 }
 
 std::vector<CommitNumber> Chain::to_store_before(CommitNumber commit, const Snapshots& snapshots,
@@ -100,11 +110,12 @@ std::vector<CommitNumber> Chain::to_store_before(CommitNumber commit, const Snap
   return commits;
 }
 
-bool Chain::append(CommitNumber commit, Change change, std::size_t growth) {
+bool Chain::append(CommitNumber commit, Change change, const PageRedo& redo) {
   check(commit > newest().commit, "a page's versions ascend");
   if (!live.page && base().cached) base().cached->touch();  // The cleaner will want it.
-  versions_.push_back({.commit = commit, .change = std::move(change)});
-  const std::uint64_t before = std::exchange(growth_, growth_ + growth + 1);
+  versions_.push_back(
+      {.commit = commit, .change = std::move(change), .changed = SerialBits::of(redo)});
+  const std::uint64_t before = std::exchange(growth_, growth_ + redo.growth + 1);
   return (index_of(newest()) - base_) % milestone_interval == 0 ||
          before / growth_between_measures != growth_ / growth_between_measures;
 }

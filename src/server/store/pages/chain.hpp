@@ -6,6 +6,7 @@
 #include "store/pages/image_cache.hpp"
 #include "store/pages/page_file.hpp"
 #include "store/pages/revision_table.hpp"
+#include "store/pages/serial_bits.hpp"
 #include "store/pages/snapshots.hpp"
 
 namespace strake::storage {
@@ -43,7 +44,9 @@ struct Version {
   Location location;  // If it is stored.
   std::unique_ptr<ImageCache::Entry> cached;
   CommitNumber keeper = nobody;  // The snapshot whose end will have this version looked at again.
-  bool kept = false;             // KeptImages has this image too, and owns its space.
+  // The objects that `change` names, unless this is empty. It spares readers its memory misses.
+  [[no_unique_address]] SerialBits changed;
+  bool kept = false;  // KeptImages has this image too, and owns its space.
 
   [[nodiscard]] bool stored() const { return change.place.size == 0; }
   [[nodiscard]] Location own_location() const { return kept ? Location() : location; }
@@ -136,7 +139,7 @@ class Chain {
                                                           const RevisionTable& revisions);
 
   // Says whether the new version should be built at once, as a milestone or to measure it.
-  bool append(CommitNumber commit, Change change, std::size_t growth);
+  bool append(CommitNumber commit, Change change, const PageRedo& redo);
   void note_size(CommitNumber commit, std::size_t size);
   // Gives the version its image, which takes the rank of an earlier one unless that is a milestone.
   // Says whether it is the newest image.

@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "model/redo_record.hpp"
+#include "store/pages/serial_bits.hpp"
 
 namespace strake::storage {
 namespace {
@@ -88,18 +89,17 @@ std::optional<ObjectSet> LivePage::changed_between(CommitNumber after, CommitNum
   const std::size_t length = end_.load(std::memory_order_acquire).length;
   warm_all(std::span(edits(), length).last(std::min(length, recent_edits)));
   const std::size_t end = length_as_of(through, length);
-  SmallVector<Serial, capacities.back() + most_stamps> changed(serials() + length_as_of(after, end),
-                                                               serials() + end);
+  SerialCollector changed;
+  for (std::size_t index = end; index > 0 && edits()[index - 1].commit > after; --index) {
+    changed.add(serials()[index - 1]);
+  }
   if (after < image_commit_) {
     for (const auto [commit, serial] : stamps()) {
       if (commit <= after) break;
-      changed.push_back(serial);
+      changed.add(serial);
     }
   }
-  std::ranges::sort(changed);
-  ObjectSet set;
-  for (const Serial serial : changed) set.add(serial);
-  return set;
+  return changed.finish();
 }
 
 std::optional<std::size_t> LivePage::count_edits(Bytes records) {

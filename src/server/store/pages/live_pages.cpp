@@ -8,17 +8,26 @@ namespace {
 // Past this, one new image costs less than a long list would cost the page's readers.
 constexpr std::size_t most_edits_revived = 14;
 
+// As LivePage::count_edits().
+std::optional<std::size_t> edits_of(const Version& version) {
+  if (!version.changed.empty()) return version.changed.count();
+  return LivePage::count_edits(version.change.redo.bytes());
+}
+
 }  // namespace
 
 bool LivePages::revive(PageId id, Chain& chain, Version& image) {
   const std::span later(&image + 1, &chain.newest() + 1);
   if (later.size() > most_edits_revived) return false;
-  for (const Version& version : later) warm(version.change.redo.bytes(), 64);
+  for (const Version& version : later) {
+    if (version.changed.empty()) warm(version.change.redo.bytes(), 64);
+  }
   std::size_t edits = 0;
   for (const Version& version : later) {
-    edits += LivePage::count_edits(version.change.redo.bytes()).value_or(LivePage::long_list);
+    edits += edits_of(version).value_or(LivePage::long_list);
     if (edits > most_edits_revived) return false;
   }
+  for (const Version& version : later) warm(version.change.redo.bytes(), 2048);
   auto page = LivePage::make(id, image.commit, image.cached->page(), chain.base().commit, edits);
   for (const Version& version : later) {
     page->apply(version.commit, version.change.redo.bytes());
@@ -34,7 +43,7 @@ bool LivePages::revive(PageId id, Chain& chain, Version& image) {
 void LivePages::advance(Chain& chain) {
   const Version& version = chain.newest();
   const Bytes records = version.change.redo.bytes();
-  const auto edits = LivePage::count_edits(records);
+  const auto edits = edits_of(version);
   if (!edits) return drop(chain);
   if (!chain.live.page->has_room_for(*edits)) {
     if (!chain.live.page->was_read()) return drop(chain);

@@ -316,11 +316,13 @@ void PageIndex::warm_for_append(std::span<const PageRedo* const> changes) {
   }
 }
 
-bool PageIndex::append(PageId id, CommitNumber commit, Change change, std::size_t growth) {
-  if (commit <= head(id).newest) return false;
-  revisions_.note_change(id, head(id).newest, commit, left_by_change(id));
+bool PageIndex::append(const PageRedo& redo, CommitNumber commit, Change change) {
+  const PageId id = redo.page;
+  const CommitNumber newest = head(id).newest;
+  if (commit <= newest) return false;
+  revisions_.note_change(id, newest, commit, left_by_change(id));
   Access access(*this, id);
-  const bool build = access.chain().append(commit, std::move(change), growth);
+  const bool build = access.chain().append(commit, std::move(change), redo);
   if (access.chain().live.page) access.advance_live();
   return build && !access.chain().live.page;
 }

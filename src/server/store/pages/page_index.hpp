@@ -39,7 +39,7 @@ class PageIndex {
 
   // Indexes forced redo, unless the base image already holds it. Says whether the new version
   // should be built at once.
-  bool append(PageId id, CommitNumber commit, Change change, std::size_t growth);
+  bool append(const PageRedo& redo, CommitNumber commit, Change change);
 
   [[nodiscard]] PageTable::Head head(PageId id) const { return table_.head(id); }
   [[nodiscard]] CommitNumber version(PageId id, CommitNumber as_of);

@@ -57,7 +57,7 @@ std::uint64_t Indexer::index(std::span<const Pending> changes, bool serving, boo
     const auto size = static_cast<std::uint32_t>(redo.records.size());
     left_behind += index_.left_by_change(redo.page);
     Change logged{part.logged.part(offset, size), {part.address + offset, size}};
-    if (index_.append(redo.page, change.commit, std::move(logged), redo.growth) && serving) {
+    if (index_.append(redo, change.commit, std::move(logged)) && serving) {
       builder_.refresh(redo.page);
     }
     if (serving && admitted) page_limit_.indexed(redo);
