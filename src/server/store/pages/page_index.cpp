@@ -475,7 +475,11 @@ bool PageIndex::holds(const ImageAddress& address) {
   return Access(*this, address.id).location_of(address.commit) == address.location;
 }
 
-bool PageIndex::in_memory(PageId id) { return Access(*this, id).chain().in_memory(); }
+// The core asks this twice for each page that a commit patches, so it takes no mutex if it can.
+bool PageIndex::in_memory(PageId id) {
+  if (const Reclaimer::Guard guard(reclaimer_); find_live(id) != nullptr) return true;
+  return Access(*this, id).chain().in_memory();
+}
 
 bool PageIndex::note_damage(const Recipe& recipe, const std::string& cause) {
   Access access(*this, recipe.id);

@@ -97,7 +97,10 @@ class PageTable {
 
   [[nodiscard]] static std::size_t stretch_of(PageId page) {
     std::size_t stretch = 0;
-    while (page % extent_pages >= stretch_begin[stretch + 1]) ++stretch;
+    // With no branch, since none could be predicted.
+    for (const PageId begin : {stretch_begin[1], stretch_begin[2], stretch_begin[3]}) {
+      stretch += page % extent_pages >= begin ? 1 : 0;
+    }
     return stretch;
   }
 

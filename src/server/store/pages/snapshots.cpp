@@ -1,6 +1,7 @@
 #include "store/pages/snapshots.hpp"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <ranges>
 #include <utility>
@@ -20,6 +21,8 @@ struct Snapshot::Pin : std::enable_shared_from_this<Pin> {
 
   const std::shared_ptr<storage::Snapshots> owner;  // Null for a revision.
   const CommitNumber commit;
+  // Readers look at this for each page, so it keeps clear of the count of owners in front.
+  std::array<std::byte, 64> padding{};
   std::atomic<bool> expired = false;
 };
 
