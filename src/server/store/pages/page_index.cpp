@@ -373,8 +373,30 @@ std::optional<ObjectSet> PageIndex::changed_between(PageId id, CommitNumber afte
   return chain != nullptr ? chain->changed_between(after, through) : std::nullopt;
 }
 
-// Most changes have been folded along with an earlier one, so this runs far more often than a fold.
-std::vector<PageId> PageIndex::unfolded_among(std::span<const PageChange> changes) {
+// Most changes have been folded along with an earlier one. This tells that of most with no mutex,
+// which matters since every commit waits for a cleaner that loses its CPU while it holds one.
+std::vector<PageChange> PageIndex::perhaps_unfolded(std::span<const PageChange> changes) const {
+  std::vector<PageChange> left;
+  while (!changes.empty()) {
+    const auto some = changes.first(std::min(changes.size(), warmed_together));
+    changes = changes.subspan(some.size());
+    SmallVector<PageId, warmed_together> ids;
+    for (const PageChange& change : some) ids.push_back(change.page);
+    warm_live({ids.data(), ids.size()});
+    const Reclaimer::Guard guard(reclaimer_);
+    for (const PageChange& change : some) {
+      const LivePage* live = find_live(change.page);
+      if (head(change.page).dirty && (live == nullptr || live->folded() < change.commit)) {
+        left.push_back(change);
+      }
+    }
+  }
+  return left;
+}
+
+std::vector<PageId> PageIndex::unfolded_among(std::span<const PageChange> all) {
+  const std::vector<PageChange> left = perhaps_unfolded(all);
+  std::span changes(left);
   std::vector<PageId> pages;
   while (!changes.empty()) {
     const auto some = changes.first(std::min(changes.size(), warmed_together));
@@ -391,8 +413,6 @@ std::vector<PageId> PageIndex::unfolded_among(std::span<const PageChange> change
       pages.push_back(page);
       chain->warm_versions();
       chain->warm_images();
-      live_.table().warm_place(page);
-      table_.warm_head(page);
     }
   }
   sort_unique(pages);

@@ -47,7 +47,7 @@ class PageIndex {
   [[nodiscard]] std::optional<ObjectSet> changed_between(PageId id, CommitNumber after,
                                                          CommitNumber through);
   // The pages that have any of these changes unfolded, ascending.
-  [[nodiscard]] std::vector<PageId> unfolded_among(std::span<const PageChange> changes);
+  [[nodiscard]] std::vector<PageId> unfolded_among(std::span<const PageChange> all);
   [[nodiscard]] ImageAddress base_address(PageId id);
   // The newest image's size, if no redo has come since that was last built.
   [[nodiscard]] std::optional<std::uint64_t> measured_size(PageId id);
@@ -154,6 +154,7 @@ class PageIndex {
 
   [[nodiscard]] static std::size_t shard_number(PageId id) { return extent_of(id) % shard_count; }
   [[nodiscard]] Shard& shard_of(PageId id) { return shards_[shard_number(id)]; }
+  [[nodiscard]] std::vector<PageChange> perhaps_unfolded(std::span<const PageChange> changes) const;
   [[nodiscard]] PageRow row(Shard& shard, PageId id) const STRAKE_REQUIRES(shard.mutex);
   [[nodiscard]] std::int64_t shards_in_use() const;
   void trim(Shard& shard) STRAKE_REQUIRES(shard.mutex);
