@@ -13,6 +13,9 @@ constexpr double fold_flat_out = 0.95;
 constexpr double most_bytes_per_log_byte = 2;
 // They are also never below a line from zero to this, which is for a full backlog.
 constexpr double early_bytes_per_log_byte = 1.2;
+// The plan aims a little under where folding would run flat out.
+constexpr double planned_fullness = 0.9;
+constexpr std::uint64_t plans_per_backlog = 256;
 
 }  // namespace
 
@@ -21,11 +24,17 @@ bool Pacer::allows(std::uint64_t backlog_target, Written written) {
   const double fullness = static_cast<double>(backlog_.weight()) / backlog_target;
   const double faster = saturated ? fold_faster_when_saturated : fold_faster;
   const double urgency = (fullness - faster) / (fold_flat_out - faster);
-  const double rate =
-      std::max(urgency * most_bytes_per_log_byte, fullness * early_bytes_per_log_byte);
 
   const MutexLock lock(mutex_);
   const std::uint64_t weight = backlog_.total_weight();
+  if (weight - weight_when_planned_ > backlog_target / plans_per_backlog) {
+    weight_when_planned_ = weight;
+    planned_rate_ = backlog_.rate_to_stay_under(
+        static_cast<std::uint64_t>(static_cast<double>(backlog_target) * planned_fullness));
+  }
+  const double rate =
+      std::max({urgency * most_bytes_per_log_byte, fullness * early_bytes_per_log_byte,
+                saturated ? 0 : planned_rate_});
   if (weight - weight_before_idle_steps_ >= batch_) quiet_ = false;
   credit_ += (weight - std::exchange(weight_credited_, weight)) * rate;
   // Callers may overtake each other.

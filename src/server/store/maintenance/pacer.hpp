@@ -13,6 +13,8 @@ namespace strake::storage {
 //
 // After a quiet spell, nearly every change is the first to its page, and costs a whole image. A
 // busy server or a slow disk has nothing to spare for that wave, so folding starts at once, gently.
+// It also looks ahead to what each part of the backlog will cost, and plans a steady rate that gets
+// through such a wave in time (journal/182).
 //
 // On a saturated disk it speeds up later, and pays for compaction's writes too. That relieves the
 // log at once, and the longer backlog saves writes afterwards.
@@ -44,6 +46,8 @@ class Pacer {
   Mutex mutex_;
   double credit_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::uint64_t weight_credited_ STRAKE_GUARDED_BY(mutex_) = 0;
+  double planned_rate_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t weight_when_planned_ STRAKE_GUARDED_BY(mutex_) = 0;
   Written debited_ STRAKE_GUARDED_BY(mutex_);
   std::uint64_t idle_steps_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::uint64_t weight_before_idle_steps_ STRAKE_GUARDED_BY(mutex_) = 0;

@@ -8,12 +8,13 @@ void Backlog::add(Entry entry) {
   const MutexLock lock(mutex_);
   changes_.insert(changes_.end(), entry.changes.begin(), entry.changes.end());
   const std::uint64_t growth = entry.growth + entry.left_behind;
+  total_weight_ += entry.weight;
+  total_dirtied_ += entry.dirtied;
   marks_.push_back({entry.after, front_ + changes_.size(), entry.weight, growth, entry.large_weight,
-                    std::move(entry.redo)});
+                    std::move(entry.redo), total_weight_, total_dirtied_});
   weight_ += entry.weight;
   growth_ += growth;
   large_weight_ += entry.large_weight;
-  total_weight_ += entry.weight;
   advance();
 }
 
@@ -57,10 +58,26 @@ void Backlog::advance() {
       for (const Buffer& some : redo) bytes += some.size();
       reclaimer_.retire(std::make_unique<std::vector<Buffer>>(std::move(redo)), bytes);
     }
+    dirtied_by_cleaned_ = marks_.front().total_dirtied;
     weight_ -= marks_.front().weight;
     growth_ -= marks_.front().growth;
     large_weight_ -= marks_.front().large_weight;
   }
+}
+
+double Backlog::rate_to_stay_under(std::uint64_t most) const {
+  constexpr std::size_t samples = 32;
+  // What is due already is spread over this much. Hurrying it is the pacer's business.
+  const std::uint64_t least_time = most / 8 + 1;
+  double rate = 0;
+  const MutexLock lock(mutex_);
+  for (std::size_t sample = 1; sample <= samples && !marks_.empty(); ++sample) {
+    const Mark& mark = marks_[(marks_.size() * sample - 1) / samples];
+    const std::uint64_t later = total_weight_ - mark.total_weight;
+    const std::uint64_t due_in = std::max(most - std::min(most, later), least_time);
+    rate = std::max(rate, static_cast<double>(mark.total_dirtied - dirtied_by_cleaned_) / due_in);
+  }
+  return rate;
 }
 
 ReplayPoint Backlog::cleaned() const {

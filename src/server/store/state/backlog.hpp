@@ -32,6 +32,7 @@ class Backlog {
     std::uint64_t growth = 0;        // The most that it adds to the live pages.
     std::uint64_t large_weight = 0;  // The part of `weight` that is large commits.
     std::uint64_t left_behind = 0;   // For revisions. It counts as growth.
+    std::uint64_t dirtied = 0;       // The size of the pages that had no other unfolded change.
   };
   struct Batch {
     std::uint64_t first = 0;
@@ -47,6 +48,10 @@ class Backlog {
   void hand_back(const Batch& batch, bool cleaned);
   // Up to `limit` changes that are not yet cleaned, from a position on. They are not taken.
   [[nodiscard]] Batch peek(std::uint64_t from, std::size_t limit) const;
+
+  // The least steady rate of folding that keeps the weight under `most`, in bytes of images for
+  // each byte that is added. Folding an entry takes an image of each page that it dirtied.
+  [[nodiscard]] double rate_to_stay_under(std::uint64_t most) const;
 
   [[nodiscard]] ReplayPoint cleaned() const;
   // Its commit, with no mutex. The redo of later ones has not been retired.
@@ -66,6 +71,9 @@ class Backlog {
     std::uint64_t growth = 0;
     std::uint64_t large_weight = 0;
     std::vector<Buffer> redo;
+    // Of all that was added up to here.
+    std::uint64_t total_weight = 0;
+    std::uint64_t total_dirtied = 0;
   };
 
   void advance() STRAKE_REQUIRES(mutex_);
@@ -77,6 +85,8 @@ class Backlog {
   std::uint64_t front_ STRAKE_GUARDED_BY(mutex_) = 0;  // The position of changes_.front().
   std::uint64_t next_ STRAKE_GUARDED_BY(mutex_) = 0;   // Where the next batch begins.
   std::multiset<std::uint64_t> batches_out_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t total_dirtied_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t dirtied_by_cleaned_ STRAKE_GUARDED_BY(mutex_) = 0;
   ReplayPoint cleaned_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<CommitNumber> cleaned_commit_;
   std::atomic<std::uint64_t> weight_ = 0;

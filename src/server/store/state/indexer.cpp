@@ -27,7 +27,7 @@ void Indexer::add(const Reassembled::Part& part, CommitNumber commit, Backlog::E
 void Indexer::flush(Backlog::Entry& entry, bool serving, bool admitted) {
   for (std::span<const Pending> rest = pending_; !rest.empty();) {
     const auto some = rest.first(std::min(rest.size(), PageIndex::warmed_together));
-    entry.left_behind += index(some, serving, admitted);
+    index(some, entry, serving, admitted);
     rest = rest.subspan(some.size());
   }
   parts_.clear();
@@ -35,7 +35,8 @@ void Indexer::flush(Backlog::Entry& entry, bool serving, bool admitted) {
   if (pending_.capacity() > most_pending_kept) pending_.shrink_to_fit();
 }
 
-std::uint64_t Indexer::index(std::span<const Pending> changes, bool serving, bool admitted) {
+void Indexer::index(std::span<const Pending> changes, Backlog::Entry& entry, bool serving,
+                    bool admitted) {
   SmallVector<const PageRedo*, PageIndex::warmed_together> redos;
   for (const Pending& change : changes) {
     const Reassembled::Part& part = parts_[change.part];
@@ -49,20 +50,21 @@ std::uint64_t Indexer::index(std::span<const Pending> changes, bool serving, boo
   }
   index_.warm_for_append({redos.data(), redos.size()});
 
-  std::uint64_t left_behind = 0;
   for (const Pending& change : changes) {
     const Reassembled::Part& part = parts_[change.part];
     const PageRedo& redo = *change.redo;
     const std::size_t offset = offset_in(part, redo);
     const auto size = static_cast<std::uint32_t>(redo.records.size());
-    left_behind += index_.left_by_change(redo.page);
+    entry.left_behind += index_.left_by_change(redo.page);
+    if (const PageTable::Head head = index_.head(redo.page); !head.dirty) {
+      entry.dirtied += std::max<std::uint64_t>(head.size_bound(), redo.growth);
+    }
     Change logged{part.logged.part(offset, size), {part.address + offset, size}};
     if (index_.append(redo, change.commit, std::move(logged)) && serving) {
       builder_.refresh(redo.page);
     }
     if (serving && admitted) page_limit_.indexed(redo);
   }
-  return left_behind;
 }
 
 }  // namespace strake::storage

@@ -24,8 +24,7 @@ class Indexer {
     const PageRedo* redo;
   };
 
-  // Returns what the changes leave behind for revisions.
-  [[nodiscard]] std::uint64_t index(std::span<const Pending> changes, bool serving, bool admitted);
+  void index(std::span<const Pending> changes, Backlog::Entry& entry, bool serving, bool admitted);
 
   PageIndex& index_;
   PageBuilder& builder_;
