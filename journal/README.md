@@ -192,6 +192,9 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 170 [A cluster on six machines](170-a-cluster-on-six-machines.md)
 - 175 [A worker borrows the log's CPU](175-the-logs-cpu-under-load.md)
 - 176 [The cost of an exchange, and why it barely moved](176-the-cost-of-an-exchange.md)
+- 180 [Posting notices during the force](180-notices-during-the-force.md)
+- 181 [Small cuts in the store](181-small-cuts-in-the-store.md)
+- 182 [Planning the rate of folding](182-planned-folding.md)
 - 185 [Pages that pass the cache by](185-pages-that-pass-the-cache-by.md)
 - 190 [A window of updates](190-a-window-of-updates.md)
 - 191 [False turns at a hot page](191-false-turns.md)
