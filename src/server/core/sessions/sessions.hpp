@@ -55,7 +55,7 @@ class Sessions {
   void wake_first(Event event) {
     const std::ptrdiff_t earlier = std::ssize(woken_);
     event();
-    std::rotate(woken_.begin(), woken_.begin() + earlier, woken_.end());
+    std::ranges::rotate(woken_, woken_.begin() + earlier);
   }
   [[nodiscard]] Woken take_woken();
 

@@ -75,6 +75,15 @@ std::string address_of(const net::Socket& socket) {
   return net::Address{host.to_string(), endpoint.port()}.to_string();
 }
 
+// `kind` is how a first frame begins.
+void refuse_earlier_release(std::uint32_t kind) {
+  if (kind == CommandHello::earlier) {
+    throw Refusal(Cause::denied, fmt::format("the server is of release {}; use that `strake`",
+                                             protocol::Release::own().name));
+  }
+  if (kind < protocol::version) refuse_version(kind);  // It could not be sent on.
+}
+
 }  // namespace
 
 tcp::acceptor listen_on(asio::io_context& context, const net::Address& address, const char* flag) {
@@ -206,11 +215,7 @@ bool Listener::receive(std::uint64_t number, PendingClient& pending_client,
     channel.send(probe_hello);
     return false;
   }
-  if (kind == CommandHello::earlier) {
-    throw Refusal(Cause::denied, fmt::format("the server is of release {}; use that `strake`",
-                                             protocol::Release::own().name));
-  }
-  if (kind < protocol::version) refuse_version(kind);  // It could not be sent on.
+  refuse_earlier_release(kind);
   return routing_.visit([&](const Routing::State& route) {
     const Time now = LeaseClock::now();
     const bool serves = route.host != nullptr && route.host->may_serve();
