@@ -21,7 +21,9 @@ constexpr std::uint32_t rounds_of_a_quick_return = 4;
 
 Newcomers::Newcomers(std::size_t capacity)
     : places_(std::bit_ceil(std::clamp<std::size_t>(2 * capacity / limits::page, 1024, 1 << 20))) {
-  balances_.fill(most_earned);
+  // A small cache soon shows whether its pages last until they are used again.
+  const std::size_t pages = (capacity / limits::page) + 1;
+  balances_.fill(static_cast<int>(std::min<std::size_t>(most_earned, pages * notices_for_a_page)));
 }
 
 std::size_t Newcomers::place_of(PageId page) const {
