@@ -33,3 +33,8 @@ Each owner's order had counted 28 bytes against the 128 MiB, so a transaction th
 One bound is still new: they all travel in one frame, which holds about 380,000. Only a transaction that pushes that many objects of under 300 bytes out of crowded pages can reach it. It gets `LimitExceeded`.
 
 The simulator's seeds still have no limited account. Their workload binds global names and makes files in most of its steps, which such an account may not.
+
+## What a tester found afterwards
+
+Someone who had not written the checks attacked them with a changed client, and reached no other file. But a limited account could give its own index a root that led to itself. Then `drop_index` threw `Corrupt`,
+and every dump was incomplete for good. Checking levels at the server would need the children's pages. So dropping now passes over a link that it cannot follow.

@@ -100,6 +100,25 @@ TEST_F(ForgedWrites, ItsIndexCannotLeadIntoAnother) {
   everyday_edit(sub);
 }
 
+TEST_F(ForgedWrites, AnIndexThatItHasSpoiltCanBeDropped) {
+  using Child = tree::Branch::Child;
+  const PageId root = root_of(deck);
+  const PageId leaf = leaf_of(deck);
+  forge([&](Work& work) {
+    const PageId twice = tree::Tree(work, root).fresh_node();
+    work.put(object_id(twice, tree::branch_serial), Kind::internal,
+             branch_over(leaf, false).bytes());
+    const std::array children{Child{"", root}, Child{"a", leaf}, Child{"b", twice},
+                              Child{"c", twice}};
+    work.put(object_id(root, tree::branch_serial), Kind::internal,
+             tree::Branch::build(2, true, children).bytes());
+  });
+  EXPECT_NE(ask({"dump"}).code, 0);
+  admin.update([](Transaction& tx) { tx.drop_index("deck"); });
+  EXPECT_EQ(ask({"dump"}).code, 0);
+  expect_secret_unchanged();
+}
+
 TEST_F(ForgedWrites, ItsLocksOnAnothersBlockHoldNobodyUp) {
   const protocol::PageObjects all{page_of(secret.parts[0]), ObjectSet::all()};
   RawClient raw(sub_url);

@@ -69,8 +69,8 @@ void Tree::destroy(PageId page, const Branch& branch) const {
   for (const Branch::Child& child : branch.children()) {
     if (branch.level() > 1) {
       const auto lower = this->branch(child.page, &Work::find);
-      if (!is_child(lower, branch)) not_a_child(child.page, page);
-      destroy(child.page, lower.value());
+      // A limited account may have spoilt its index, which must not keep that from being dropped.
+      if (is_child(lower, branch)) destroy(child.page, lower.value());
       continue;
     }
     note_near(child.page);
