@@ -52,6 +52,23 @@ With that, and a least size of 64, the whole run at 1.6 times the load did 5,300
 - **A seat lasted until the commit was visible.** An earlier study had warned of that. Most of `yard`'s edits come in one message and cannot be held back, yet they filled the window.
   At full size and four times peak, 81-82% was done against 86% before, and exchanges had a p99 of 350-450 ms. A seat now ends at the log.
 
+## Where it stands
+
+One run each at "Merge a sole holder's ranges in place", which also has [entry 191](191-false-turns.md) and others' work on the store and the caches.
+
+| | Result | Before |
+|---|---|---|
+| Heavy `tangle` at four times the load | 5,900 edits a second, 7% rerun, and 0.13 CPUs idle | 2,860 and 34% at its own load, once it had collapsed |
+| Heavy `tangle`, paused for 3 s | 5.7% rerun. The backlog was nearly gone when the run ended, 11 s later, so **10 s is missed** | Not normal 8 s after a pause of 2 s, with waits for locks of 7 s |
+| Heavy `spatial`, paused for 2 s, before seats ended at the log | Normal after 4 s | |
+| Heavy `yard` at four times the load, with no design checks | Carried, with an edit p99 of 8 ms | |
+| A quarter of full size at its peak, paused for 3 s: `tangle`, `keys`, `roam` | Normal after 4, 6 and 6 s | 7, 10 and 12 s |
+
+Heavy `tangle` has only a third of its CPU to spare, so arithmetic alone allows it about 9 s. The other three profiles were not paused again, and no cluster was run.
+
+**The core's CPU hardly moved.** `keys` takes 60 to 70 µs an edit there, which is 25 to 28% of a CPU at peak. Merging a sole holder's ranges in place took granting from 21.5% of the core's samples to 18.6%, in one pair, and the whole did not fall.
+What is left is flat: no function has over a tenth. A table of our own for the locks, with prefetching, was not built. Its lookups are about a fifth of the core, and so about 1% of the server.
+
 ## What is left
 
 The workers' backlog stays outside `core/admission`. It acts before a message is read, and also holds back views, which never reach the core. The jam line stays too: the window does not count stalled updates for long, or one page would close the door to all.

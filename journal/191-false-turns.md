@@ -41,7 +41,7 @@ The guess now has its own score, which reruns do not touch. Where it is often wr
 
 Giving up the lock adds nothing here. It stays for objects where the guess is right often enough to be used. These simulated runs had the second patch applied.
 
-With real processes, one pair of `hot one-object`, `all-near`, `turns-near` and `roll-up` reran the same shares before and after. The later build did about a tenth fewer writes in the last two, on a very busy machine and with others' changes.
+With real processes, one pair of `hot one-object`, `all-near`, `turns-near` and `roll-up` reran the same shares before and after. The later build did about a tenth fewer writes in the last two, on a very busy machine. Two more pairs of `turns-near` gave 392 and 393 a second before, and 400 and 396 after. `roll-up` was not run again.
 The next lock holder's reply now also goes before its group's acknowledgements. That was not timed by itself.
 
 ## What stands in the way
