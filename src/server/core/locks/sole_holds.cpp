@@ -100,7 +100,7 @@ void SoleHolds::remove(Place place) {
 }
 
 std::optional<Serial> SoleHolds::first_written(Place place, const ObjectSet& among) const {
-  auto next = among.ranges().begin();
+  const auto* next = among.ranges().begin();
   for (const auto [first, last] : written_by(grants_[place])) {
     while (next != among.ranges().end() && next->last < first) ++next;
     if (next == among.ranges().end()) break;
