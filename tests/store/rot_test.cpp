@@ -63,6 +63,50 @@ class StoreBadImage : public testing::Test {
   const std::string doomed = "!doomed";
 };
 
+TEST(StoreRepair, GoesOnIfCompactionFailsToWriteADamagedPageThatReadsAgain) {
+  using Call = SimDisk::Operation::Kind;
+  StoreOptions options = StoreOptions::tiny();
+  options.quiet_steps = 1'000'000;  // So that compaction is the first to try the page again.
+  Rig rig(1, options);
+  const auto fill = [&](PageId first, PageId count) {
+    for (PageId id = first; id < first + count; ++id) {
+      rig.commit(Rig::put(object_id(id, 0), std::string(6000, 'f')));
+      rig.settle();
+    }
+  };
+  const std::string doomed = "!doomed";
+  rig.commit(Rig::put(object_id(2000, 0),
+                      doomed + std::string(4100, 'p')));  // It has the first block to itself.
+  fill(1700, 200);
+  rig.reopen();
+  const auto& stored = rig.disk.contents("pages/images");
+  const auto found = std::ranges::search(stored, std::as_bytes(std::span(doomed)));
+  ASSERT_FALSE(found.empty());
+  const auto at = static_cast<std::uint64_t>(found.begin() - stored.begin());
+  const auto flip = [&] { rig.disk.contents("pages/images").at(at) ^= std::byte{1}; };
+  flip();
+  ASSERT_FALSE(rig.store->read(2000, rig.store->newest(), false).whole());
+  flip();
+
+  bool was_read = false;
+  int failures = 0;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    if (operation.name != "pages/images") return false;
+    for (const File::Read& read : operation.reads) was_read |= at - read.offset < read.into.size();
+    const bool fails = operation.kind == Call::write && std::exchange(was_read, false);
+    failures += fails ? 1 : 0;
+    return fails;
+  };
+  for (int round = 0; round < 20 && failures == 0; ++round) {
+    for (PageId id = 1700; id < 1900; ++id) {
+      if (id < 1710 || rig.draw(2) == 0) fill(id, 1);
+    }
+  }
+  EXPECT_EQ(failures, 1);
+  rig.disk.before = nullptr;
+  rig.verify_page(2000, rig.store->newest());
+}
+
 // The page's sector takes seconds to fail, as on a disk that retries, and has done so already.
 class StoreSlowBadSector : public StoreBadImage {
  protected:

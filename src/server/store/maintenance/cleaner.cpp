@@ -153,6 +153,7 @@ bool Cleaner::write_to_file(Stream stream, std::span<const Image> images, Output
     if (!output.repairs) throw;
     // Nothing names its blocks. A force that has failed still fails the next checkpoint (S4).
     output.last_write = Progress::none;
+    output.repair_failed = true;
   }
   return output.last_write == Progress::some;
 }
@@ -221,8 +222,14 @@ Progress Cleaner::empty_slab(Slabs::Index slab, bool eager, std::uint64_t bytes_
   Output output = begin_output();
   auto images = readers_.count_during(
       [&] { return images_in(slab, std::max(usual_scan_read, bytes_per_write)); });
+  // Moving a damaged page that reads again repairs it. If that fails, the slab is set aside.
+  output.repairs = std::ranges::any_of(images, [&](const Image& image) {
+    return image.page.whole() && contents_.index.damage().has(image.id);
+  });
   const Progress progress = move_out(std::move(images), eager, bytes_per_write, output);
-  if (progress == Progress::some && output.all_placed) contents_.file.slabs().finish_compacting();
+  if (output.repair_failed || (progress == Progress::some && output.all_placed)) {
+    contents_.file.slabs().finish_compacting();
+  }
   return progress;
 }
 

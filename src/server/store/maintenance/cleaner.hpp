@@ -56,6 +56,7 @@ class Cleaner {
     bool heeds_bound = false;
     bool repairs =
         false;  // Then nothing waits for it, and a write that fails is tried again later.
+    bool repair_failed = false;
     // If it is set, it says which images to leave out.
     std::function<bool(const Image&)> skips;
     Slabs::Index spare = Slabs::reserve;  // As in PageFile::write().
