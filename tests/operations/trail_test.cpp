@@ -162,6 +162,7 @@ TEST_F(KeptTrail, ADamagedOneIsReportedAndStillBackedUp) {
   for (const auto& file_entry : fs::directory_iterator(server.folder() / "pages")) {
     if (file_entry.path().filename().string().starts_with("trail-")) flip_byte(file_entry, 100);
   }
+  EXPECT_THAT(run_strake({"verify", server.folder()}), prints(HasSubstr("the trail lacks")));
   server.start();
   edit(db, "afterwards");
   EXPECT_THROW(all_after(db), TrailGap);
@@ -169,7 +170,9 @@ TEST_F(KeptTrail, ADamagedOneIsReportedAndStillBackedUp) {
   EXPECT_THAT(ran, fails(trail_gap, "damaged"));
   EXPECT_THAT(status()["notes"].dump(), HasSubstr("the trail is damaged"));
 
-  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  const Ran backed_up = ask({"backup", backup});
+  ASSERT_THAT(backed_up, succeeds());
+  EXPECT_THAT(backed_up.err, HasSubstr("the trail lacks"));
   server.set_flags({});
   replace_database({"restore", backup});
   Database restored = connect_anew();

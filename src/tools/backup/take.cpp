@@ -287,7 +287,9 @@ Taken take(client::Client& primary, client::Client& source,
   for (;;) {
     try {
       announce(primary);
-      return take_in(primary, source, copier, trail, folder);
+      Taken taken = take_in(primary, source, copier, trail, folder);
+      taken.gaps_in_trail = trail.gaps();
+      return taken;
     } catch (const SnapshotExpired&) {
       if (!copier.try_again()) {
         throw SnapshotExpired(

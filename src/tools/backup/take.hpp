@@ -9,6 +9,7 @@ struct Taken {
   std::vector<UnsavedRevision> left_out;
   // Why the server could not be told that the backup had finished. It is whole all the same.
   std::optional<std::string> unreported;
+  std::vector<std::string> gaps_in_trail{};
 };
 
 // Copies one committed state of a running server to a new or empty folder, as a view that scans

@@ -14,6 +14,7 @@ void TrailCopier::copy_through(const protocol::Inventory& state,
       more = listing.more;
       pace(file_.end().offset - before);
     } catch (const TrailGap& gap) {
+      gaps_.emplace_back(gap.what());
       next_ = gap.next();
       more = next_.history != state.history || next_.commit < state.commit;
     }

@@ -13,6 +13,8 @@ class TrailCopier {
 
   // Goes on from where the last call stopped. It calls `pace` with the bytes of each listing.
   void copy_through(const protocol::Inventory& state, const std::function<void(std::size_t)>& pace);
+  // In words.
+  [[nodiscard]] const std::vector<std::string>& gaps() const { return gaps_; }
   // Gives where the file ends.
   [[nodiscard]] RecordPoint finish();
 
@@ -20,6 +22,7 @@ class TrailCopier {
   client::Client& client_;
   RecordWriter file_;
   TrailPosition next_;
+  std::vector<std::string> gaps_;
 };
 
 }  // namespace strake::backup

@@ -15,6 +15,7 @@
 #include "net/errand.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/state/root.hpp"
+#include "store/trail/search.hpp"
 
 namespace strake::backup {
 namespace {
@@ -90,6 +91,23 @@ void require_not_replaced(const Folder& folder, std::uint64_t history) {
   }
 }
 
+// Nothing can mend one, and the database is sound without what it lacks. A start takes the rest of
+// the trail from the log.
+std::string gaps_in_trail(Disk& disk) {
+  const storage::Root root = storage::read_root(disk);
+  trail::Trail trail(disk, {});
+  trail.open(root.identity.history, {root.replay.commit});
+  const trail::Selector nothing = [](const trail::PackedEntry& /*entry*/) { return std::nullopt; };
+  std::string gaps;
+  for (trail::Listing listing{.more = true}; listing.more;) try {
+      listing = list_after(trail, {listing.next, root.replay.commit, 1}, /*steps=*/true, nothing);
+    } catch (const TrailGap& gap) {
+      gaps += fmt::format("But {}\n", gap.what());
+      listing.next = gap.next();
+    }
+  return gaps;
+}
+
 std::string verify_database(const fs::path& path, const OnProgress& progress) {
   const Folder folder(path);
   if (folder.announced()) {
@@ -103,7 +121,7 @@ std::string verify_database(const fs::path& path, const OnProgress& progress) {
   folder.require_current();
   require_not_replaced(folder, storage::read_root(disk).identity.history);
   MemberFile::require_no_loss(folder.directory());
-  return fmt::format("ok: a database at commit {}\n", last);
+  return fmt::format("ok: a database at commit {}\n{}", last, gaps_in_trail(disk));
 }
 
 }  // namespace

@@ -167,12 +167,13 @@ void take_backup(const Target& target, const std::string& destination, bool from
   const auto client = open_client(target, "strake backup");
   const auto source = from_standby ? open_client(target, "strake backup", true) : client;
   const Aside aside = look_aside(*client);
-  const auto [manifest, left_out, unreported] =
+  const auto [manifest, left_out, unreported, gaps_in_trail] =
       backup::take(*client, *source, destination, ProgressBar("Backing up").listener());
   if (from_standby) report_use_of_primary(*source);
   for (const auto& revision : left_out) {
     fmt::print(stderr, "strake: {}\n", printable(revision.warning()));
   }
+  for (const std::string& gap : gaps_in_trail) fmt::print(stderr, "strake: {}\n", gap);
   if (unreported) {
     fmt::print(stderr,
                "strake: the backup is whole, but the server was not told of it, and may go on "

@@ -33,7 +33,7 @@ std::vector<FileId> files_dropped_by(const protocol::CheckOutTerms& terms) {
 }  // namespace
 
 Buffer encoded_note(const Transaction& transaction, const protocol::Commit& commit) {
-  thread_local trail::Note note;  // Its strings keep their memory.
+  static thread_local trail::Note note;  // Its strings keep their memory.
   const Session& session = transaction.owner;
   note.account = session.peer.account;
   note.label = transaction.label.empty() ? session.label : transaction.label;

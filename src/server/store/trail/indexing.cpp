@@ -1,6 +1,6 @@
 #include "store/trail/indexing.hpp"
 
-#include <boost/sort/spreadsort/integer_sort.hpp>
+#include <numeric>
 
 namespace strake::trail {
 namespace {
@@ -11,14 +11,27 @@ std::uint64_t page_and_stretch(const Posting& posting) {
   return std::uint64_t{posting.page} << 32 | posting.stretch;
 }
 
+// It is stable, so each page's stretches stay in order. Boost's spreadsort took a third of
+// the trail's time (journal/210).
+void sort_by_page(std::vector<Posting>& postings) {
+  constexpr unsigned digit_bits = 11;
+  std::uint64_t highest = 0;
+  for (const Posting& posting : postings) highest = std::max<std::uint64_t>(highest, posting.page);
+  std::vector<Posting> sorted(postings.size());
+  for (unsigned shift = 0; highest >> shift != 0; shift += digit_bits) {
+    const auto digit = [shift](const Posting& it) {
+      return (it.page >> shift) % (1U << digit_bits);
+    };
+    std::vector<std::size_t> places(1U << digit_bits);
+    for (const Posting& posting : postings) ++places[digit(posting)];
+    std::exclusive_scan(places.begin(), places.end(), places.begin(), std::size_t{0});
+    for (const Posting& posting : postings) sorted[places[digit(posting)]++] = posting;
+    postings.swap(sorted);
+  }
+}
+
 // A busy object thus takes one posting for each stretch, however many of its entries name it.
 void add_joined(std::span<Posting> postings, IndexWriter& writer) {
-  boost::sort::spreadsort::integer_sort(
-      postings.begin(), postings.end(),
-      [](const Posting& posting, unsigned bits) { return page_and_stretch(posting) >> bits; },
-      [](const Posting& one, const Posting& other) {
-        return page_and_stretch(one) < page_and_stretch(other);
-      });
   while (!postings.empty()) {
     const std::uint64_t key = page_and_stretch(postings.front());
     const auto end = std::ranges::find_if(
@@ -70,6 +83,7 @@ BuiltIndex build_index(Disk& disk, const Volume& volume, Mark limit, Stretch end
   } catch (const DiskError&) {
     return built;
   }
+  sort_by_page(postings);
   IndexWriter writer(disk, {volume.name.id, first, end});
   add_joined(postings, writer);
   built.index = writer.finish(std::move(summary));
