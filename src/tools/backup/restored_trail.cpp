@@ -18,7 +18,8 @@ void RestoredTrail::copy(const BackupReader& backup) {
     if (listing.from.history == state.history && listing.from.commit > state.commit) return;
     trail_.continue_at(listing.from);
     for (const trail::Entry& entry : listing.entries) trail_.add(entry);
-    if ((unsaved_ += listing.entries.size()) >= restored_entries_per_save) save();
+    unsaved_ += listing.entries.size();
+    if (unsaved_ >= restored_entries_per_save) save();
   });
   trail_.continue_at({state.history, state.commit});
   for (const ExtentOwners& owners : backup.owners()) owners_.restore(owners);

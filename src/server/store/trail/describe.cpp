@@ -20,6 +20,18 @@ bool erases_branch(const PageRedo& redo) {
   return erased;
 }
 
+using ChangedTree = std::pair<PageId, Item::Kind>;
+
+// Of the library's own trees, only those of names matter to users.
+std::optional<ChangedTree> tree_changed_by(const PageRedo& redo, Owner owner) {
+  const PageId root = owner.kind() == Owner::Kind::tree ? static_cast<PageId>(owner.value()) : 0;
+  const bool has_names =
+      root == object_names_root || root == file_names_root || root == index_names_root;
+  if (owner.is_known() && root < system_pages && !has_names) return std::nullopt;
+  const bool drops = root == redo.page && root >= system_pages && erases_branch(redo);
+  return ChangedTree(root, drops ? Item::Kind::dropped_tree : Item::Kind::tree);
+}
+
 void pack_objects(const PageRedo& redo, FileId file, EntryPacker& packer) {
   if (redo.clears) {
     packer.add({Item::Kind::emptied, redo.page, fmt::underlying(file), fmt::underlying(file)});
@@ -47,24 +59,15 @@ Note note_for(const auto& /*replacement*/) {
 
 void pack_items(std::span<const Redo* const> parts, const storage::PageOwners& owners,
                 EntryPacker& packer) {
-  SmallVector<std::pair<PageId, Item::Kind>, 32> trees;
+  SmallVector<ChangedTree, 32> trees;
   for (const Redo* part : parts) {
     for (const PageRedo& redo : part->pages()) {
       const FileId file = owners.file_of(redo.page).value_or(chunk_file);
       if (!is_system(file)) {
         pack_objects(redo, file, packer);
       } else if (file == tree_file) {
-        const Owner owner = owners.owner_of(redo.page);
-        const PageId root =
-            owner.kind() == Owner::Kind::tree ? static_cast<PageId>(owner.value()) : 0;
-        // Of the library's own trees, only those of names matter to users.
-        if (owner.is_known() && root < system_pages && root != object_names_root &&
-            root != file_names_root && root != index_names_root) {
-          continue;
-        }
-        const bool drops = root == redo.page && root >= system_pages && erases_branch(redo);
-        const std::pair tree(root, drops ? Item::Kind::dropped_tree : Item::Kind::tree);
-        if (trees.empty() || trees.back() != tree) trees.push_back(tree);
+        const auto tree = tree_changed_by(redo, owners.owner_of(redo.page));
+        if (tree && (trees.empty() || trees.back() != tree)) trees.push_back(*tree);
       }
     }
   }

@@ -8,10 +8,29 @@
 #include "store/trail/describe.hpp"
 
 namespace strake::trail {
+namespace {
+
+using IndexesByVolume = std::multimap<std::uint64_t, std::shared_ptr<Index>>;
+
+// Takes the volume's indexes out of `found`. Those that it has no use for become strays.
+void attach_indexes(Volume& volume, IndexesByVolume& found, std::vector<std::string>& strays) {
+  // A merged index comes before the ones that it replaces.
+  std::map<std::pair<Stretch, Stretch>, std::shared_ptr<Index>> own;
+  while (auto node = found.extract(volume.name.id)) {
+    const IndexName& name = node.mapped()->name();
+    own[{name.first, ~name.end}] = node.mapped();
+  }
+  for (const auto& [place, index] : own) {
+    const bool fits = place.first == volume.indexed() && index->name().end <= volume.stretches();
+    fits ? volume.indexes.push_back(index) : strays.push_back(index->name().text());
+  }
+}
+
+}  // namespace
 
 void Trail::find_files() {
   std::vector<Volume> volumes;
-  std::multimap<std::uint64_t, std::shared_ptr<Index>> indexes;  // By volume.
+  IndexesByVolume indexes;
   std::vector<std::string> strays;
   for (const std::string& file : disk_.list(trail_folder)) {
     const auto name = VolumeName::parse(file);
@@ -23,18 +42,7 @@ void Trail::find_files() {
     if (name) volumes.push_back({*name, static_cast<BlockNumber>(size / block_size)});
     if (index) indexes.emplace(index->volume, std::make_shared<Index>(*index, size));
   }
-  for (Volume& volume : volumes) {
-    // A merged index comes before the ones that it replaces.
-    std::map<std::pair<Stretch, Stretch>, std::shared_ptr<Index>> own;
-    while (auto node = indexes.extract(volume.name.id)) {
-      const IndexName& name = node.mapped()->name();
-      own[{name.first, ~name.end}] = node.mapped();
-    }
-    for (const auto& [place, index] : own) {
-      const bool fits = place.first == volume.indexed() && index->name().end <= volume.stretches();
-      fits ? volume.indexes.push_back(index) : strays.push_back(index->name().text());
-    }
-  }
+  for (Volume& volume : volumes) attach_indexes(volume, indexes, strays);
   for (const auto& [volume, index] : indexes) strays.push_back(index->name().text());
 
   const MutexLock lock(mutex_);
