@@ -47,3 +47,8 @@ Together that is 1 to 2% of the server, and 11% in `keys` on Intel.
 | After the first six changes above | 141, 137 | 4.7, 4.6 | 1.6, 1.5 | 0.29, 0.30 |
 
 So it takes no more CPU than 0.4.0 now, and these runs cannot say whether its tail is still longer. At that size the allocator has no caches, and takes 15%, which T9's 4 GiB would not.
+
+## A slow disk
+
+`strake-store-driver --iops 500 --mb-per-second 200`, built at `-O1`, once each and straight after its load, which leaves the backlog at its limit. In the first 50 s, 0.4.0 did 2,110 commits a second and this code,
+with [planned folding](182-planned-folding.md), 2,210. Both wrote 2.1 bytes for each of log, and both fell behind the 4,000 that were offered. So it is no worse, but this is not T6's ten minutes of `yard`, which were not run.
