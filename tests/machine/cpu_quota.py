@@ -10,19 +10,26 @@ def threads_of(server):
     return len(os.listdir(f"/proc/{server.process.pid}/task"))
 
 
-def test_the_log_has_a_cpu_to_itself():
+def test_the_log_shares_its_cpu_only_with_the_reserve_worker():
     cpus = os.sched_getaffinity(0)
     skip_without(len(cpus) >= 8, "8 CPUs")
     mount("/sys/fs/cgroup", "-t", "tmpfs", "groups")  # No quota.
     server = Server()
 
-    def cpus_of(log):
+    def threads():
         tasks = Path(f"/proc/{server.process.pid}/task").iterdir()
-        chosen = (task for task in tasks if ((task / "comm").read_text() == "strake-log\n") == log)
-        return set().union(*(os.sched_getaffinity(int(task.name)) for task in chosen))
+        return [
+            ((task / "comm").read_text().strip(), os.sched_getaffinity(int(task.name)))
+            for task in tasks
+        ]
 
-    assert within(HANG_TIME, lambda: len(cpus_of(log=True)) == 1)
-    assert cpus_of(log=False) == cpus - cpus_of(log=True)
+    def confined():
+        return sorted(name for name, allowed in threads() if len(allowed) == 1)
+
+    assert within(HANG_TIME, lambda: confined() == ["strake-log", "strake-net"]), confined()
+    logs_cpu = dict(threads())["strake-log"]
+    unusual = sorted(thread for thread in threads() if thread[1] != cpus - logs_cpu)
+    assert unusual == [("strake-log", logs_cpu), ("strake-net", logs_cpu)]
 
 
 def test_programs_that_may_not_ask_for_their_cpus():
