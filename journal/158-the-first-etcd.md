@@ -21,3 +21,8 @@ With one standby paused, a stall of the other lets the lease lapse, and the comm
 the primary already. So the fault was the product's. The command now waits up to 10 s for the lease, and then says that no standby follows.
 My first two fixes still failed 1 of 16 and 2 of 23 shaken runs. Both trusted the best-informed answer, which without a lease may be the standby's, and that may still think that the primary serves. Only the member's own answer counts now, and 36 of 36 pass.
 `a_lapsed_lease_is_no_reason_for_a_switchover` holds the last standby to show it.
+
+## Later: what the status says
+
+We had noted that the status gives no advice when etcd dies while the first standby is being added. It does. In the simulator both members then report one vote and no answer,
+for which the status names `strake cluster vouch DIR`, and that command vouches for every member that it finds. `LostEtcd.WhileTheFirstStandbyIsAddedTheStatusSaysToVouch` holds it. The whole case has not been run with a real etcd.
