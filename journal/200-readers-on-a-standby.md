@@ -39,6 +39,20 @@ would never be served, and the primary would not judge its witness.
 
 The request is for a whole connection, and not for each view. That is one field in each language. The primary refuses such a session all that a standby would, so a program behaves alike on one server.
 
+## What it costs
+
+The aim is that three design checks and a backup add at most a tenth to edit p99. That is not shown. This is `yard` at 0.4 of peak on 5 million objects, beside a backup and three
+dumps of a revision that run without rest. Each figure is the median p99 of about five seconds, in ms. The machine was busy with builds, and its noise is larger than a tenth.
+
+| Readers | First round | Second | Third |
+|---|---|---|---|
+| None | 4.4 | 5.2 | 4.1 |
+| On a standby | 3.8 | 5.9 | 5.0 |
+| None | 3.9 | 7.2 | 3.8 |
+| On the primary | 5.4 | 4.9 | 5.0 |
+
+In another run a dump from a standby went at 190 MB/s, and one from the primary at 225. A reader that asks for one object at a time was not measured.
+
 ## Found on the way
 
 - A standby numbers its own sessions, so the keys for transaction ids that it gave would have been those of the primary's sessions. It gives none.
