@@ -229,7 +229,7 @@ TEST_F(Readers, F25_MayOnlyViewWhoeverServesThem) {
     EXPECT_THROW(db.create_revision("mine"), Misuse);
     EXPECT_THROW(db.drop_revision(revision), Misuse);
     EXPECT_THROW(db.outcome(user.db.new_transaction_id()), Misuse);
-    EXPECT_THROW(db.upload().append(bytes_of(std::string(20'000'000, 'x'))), Misuse);
+    EXPECT_THROW(std::ignore = db.upload(), Misuse);
     EXPECT_THROW(db.view([](View& view) { return view.share(); }), Misuse);
     View shared = user.db.begin_view();
     EXPECT_THROW(std::ignore = db.begin_view(shared.share()), Misuse);
