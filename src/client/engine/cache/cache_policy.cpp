@@ -106,8 +106,10 @@ Keep ask_to_retain(Usage& usage, Time now) {
   return Keep::retained;
 }
 
-// Says whether there have now been more than the copy is worth.
-bool count_notice(Usage& usage, Time now) {
+// Says whether there have now been more than the copy is worth. A `hit` names what it knows.
+bool count_notice(Usage& usage, bool hit, Time now) {
+  // A copy that is yet to be used again is not worth many notices of what else is on its page.
+  const bool is_idle = !hit && usage.on_trial_since != 0 && usage.unheeded >= notices_for_narrowing;
   if (usage.counting_since < now - 1s) {
     usage.counting_since = now;
     usage.recent_changes = 0;
@@ -118,7 +120,7 @@ bool count_notice(Usage& usage, Time now) {
   if (paid) --usage.paid_notices;
   const bool busy = !paid && usage.recent_changes == busy_changes_a_second;
   if (busy) usage.busy_until = now + busy_for;
-  return busy || (!paid && usage.unheeded == long_streak);
+  return busy || is_idle || (!paid && usage.unheeded == long_streak);
 }
 
 void note_recall(Usage& usage) {
@@ -310,9 +312,7 @@ void CachePolicy::on_change(const protocol::Change& change, Copy& copy, Time now
   const unsigned quiet_uses = std::exchange(usage.quiet_uses, 0);
   const bool was_retained = std::exchange(usage.recalled, false);
   usage.to_retain = false;
-  // A copy that is yet to be used again is not worth many notices of what else is on its page.
-  const bool is_idle = !hit && usage.on_trial_since != 0 && usage.unheeded >= notices_for_narrowing;
-  const bool too_many = count_notice(usage, now) || is_idle;
+  const bool too_many = count_notice(usage, hit, now);
 
   const bool has_redo = change.redo.size() > 0;
   // A key's redo is hardly larger than its notice, and each lookup would take its own round trip.
