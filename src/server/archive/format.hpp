@@ -60,25 +60,28 @@ struct AccountsMark {
   return accounts ? AccountsMark{accounts->revision, accounts->changed} : AccountsMark{};
 }
 
+// What a file says of the one before it.
+struct PreviousArchiveFile {
+  static constexpr std::uint64_t unchecked = 1;  // No file with a record is so small.
+  // Added to the size of a file that an earlier primary wrote, which may yet append to it.
+  static constexpr std::uint64_t left_open = std::uint64_t{1} << 63;
+
+  CommitNumber after = 0;
+  // Zero if the writer could not read it, and `unchecked` if the end did not describe it either.
+  std::uint64_t size = 0;
+
+  [[nodiscard]] bool was_read() const { return size > unchecked; }
+  [[nodiscard]] bool was_left_open() const { return size >= left_open; }
+  // Of one that was read. Whatever lies past this counts for nothing.
+  [[nodiscard]] std::uint64_t sound_bytes() const { return size & ~left_open; }
+  [[nodiscard]] bool has_size(std::uint64_t found) const {
+    return was_left_open() ? found >= sound_bytes() : found == size;
+  }
+};
+
 // The first record of a file, except in format 1.
 struct ArchiveHeader {
-  struct Previous {
-    static constexpr std::uint64_t unchecked = 1;  // No file with a record is so small.
-    // Added to the size of a file that an earlier primary wrote, which may yet append to it.
-    static constexpr std::uint64_t left_open = std::uint64_t{1} << 63;
-
-    CommitNumber after = 0;
-    // Zero if the writer could not read it, and `unchecked` if the end did not describe it either.
-    std::uint64_t size = 0;
-
-    [[nodiscard]] bool was_read() const { return size > unchecked; }
-    [[nodiscard]] bool was_left_open() const { return size >= left_open; }
-    // Of one that was read. Whatever lies past this counts for nothing.
-    [[nodiscard]] std::uint64_t sound_bytes() const { return size & ~left_open; }
-    [[nodiscard]] bool has_size(std::uint64_t found) const {
-      return was_left_open() ? found >= sound_bytes() : found == size;
-    }
-  };
+  using Previous = PreviousArchiveFile;
 
   // Whether this file may follow commit `reached`, for all that its writer knew. A commit of format
   // 1 names no epoch, so only a writer that has read it can tell it from another copy's.
