@@ -43,8 +43,10 @@ public sealed unsafe partial class Database : IDisposable
         nint db;
         fixed (byte* text = Utf8.Terminated(Arguments.NotNull(url, nameof(url)), nameof(url)))
         fixed (byte* label = Utf8.Terminated(options?.Label, nameof(options.Label)))
+        fixed (byte* folder = Utf8.Terminated(options?.CacheFolder, nameof(options.CacheFolder)))
         {
             given.label = label;
+            given.cache_folder = folder;
             Errors.Check(strake_connect(text, &given, &db));
         }
         return new Database(db);

@@ -18,6 +18,12 @@ public sealed class DatabaseOptions
     /// Has a cluster's standby answer, or the primary if none can. The connection then only has views.
     /// </summary>
     public bool PreferStandby { get; set; }
+
+    /// <summary>
+    /// Where the cache is left when the connection is disposed. The next one with this account and label then fetches
+    /// only what has changed. It holds objects unencrypted.
+    /// </summary>
+    public string? CacheFolder { get; set; }
 }
 
 /// <summary>Which state a view reads, if not the present one. Set at most one.</summary>

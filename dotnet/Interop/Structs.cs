@@ -33,6 +33,7 @@ internal unsafe struct strake_options
     public ulong timeout_ms;
     public byte* label;
     public ulong prefer_standby;
+    public byte* cache_folder;
 }
 
 internal struct strake_counters

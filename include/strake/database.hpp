@@ -25,6 +25,9 @@ struct Options {
   // Has a cluster's standby answer, so that long reads take nothing from the primary. If none can,
   // the primary does. Such a connection only has views: all else throws Misuse.
   bool prefer_standby = false;
+  // A folder, as UTF-8, in which the cache is left when the connection closes. The next connection
+  // with this account and label then fetches only what has changed. It holds objects unencrypted.
+  std::string cache_folder{};
 };
 
 struct UpdateOptions {

@@ -139,7 +139,8 @@ typedef struct strake_options {
   size_t cache_bytes;
   uint64_t timeout_ms;
   const char* label;
-  uint64_t prefer_standby; /* Any number but zero. The connection then only has views. */
+  uint64_t prefer_standby;  /* Any number but zero. The connection then only has views. */
+  const char* cache_folder; /* UTF-8, on Windows too. */
 } strake_options;
 
 strake_code strake_connect(const char* url, const strake_options* options, strake_db** db);

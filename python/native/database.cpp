@@ -198,9 +198,11 @@ class Body {
 };
 
 std::shared_ptr<PyDatabase> connect(py::handle url, py::handle cache_bytes, py::handle timeout,
-                                    const Text& label, bool prefer_standby) {
+                                    const Text& label, bool prefer_standby,
+                                    const Text& cache_folder) {
   std::ignore = package_names();
-  Options options{.label = label.text, .prefer_standby = prefer_standby};
+  Options options{
+      .label = label.text, .prefer_standby = prefer_standby, .cache_folder = cache_folder.text};
   if (!cache_bytes.is_none()) options.cache_bytes = to_number(cache_bytes, SIZE_MAX, "cache_bytes");
   if (!timeout.is_none()) options.timeout = to_duration(timeout);
   const std::string text = to_text(url);

@@ -1,5 +1,7 @@
 """The Python client of the Strake object store. Start at connect()."""
 
+import os as _os
+
 from strake import _native
 from strake._native import (
     Claim,
@@ -126,15 +128,19 @@ def connect(
     timeout: float | None = None,
     label: str = "",
     prefer_standby: bool = False,
+    cache_folder: str | _os.PathLike[str] | None = None,
 ) -> Database:
     """Connect to the server at a URL from `strake url`.
 
     `cache_bytes` is 256 MiB by default. `timeout`, 30 seconds by default, bounds each wait and the
     rerunning, never how long a transaction may last. `label` names the connection in
     `strake status`. With `prefer_standby`, a cluster's standby answers if one can, and the
-    connection only has views. Raises Misuse if `url` is not a URL, Denied or Unavailable.
+    connection only has views. The cache is left in `cache_folder` when the connection closes, for
+    the next with this account and label. Raises Misuse if `url` is not a URL, Denied or
+    Unavailable.
     """
-    return _native.connect(url, cache_bytes, timeout, label, prefer_standby)
+    folder = "" if cache_folder is None else _os.fspath(cache_folder)
+    return _native.connect(url, cache_bytes, timeout, label, prefer_standby, folder)
 
 
 def last_waits() -> Waits:

@@ -41,7 +41,13 @@ max_bytes: int
 max_key: int
 
 def connect(
-    url: str, cache_bytes: int | None, timeout: float | None, label: str, prefer_standby: bool, /
+    url: str,
+    cache_bytes: int | None,
+    timeout: float | None,
+    label: str,
+    prefer_standby: bool,
+    cache_folder: str,
+    /,
 ) -> Database: ...
 def last_waits() -> Waits: ...
 def parse_transaction_id(text: str, /) -> TransactionId: ...

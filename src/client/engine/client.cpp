@@ -24,6 +24,7 @@ Client::Client(std::unique_ptr<Link> link, Settings settings)
     : link_(std::move(link)),
       settings_(std::move(settings)),
       cache_(settings_.cache_bytes),
+      stored_(settings_.keeper ? settings_.keeper->load(settings_.cache_bytes) : std::nullopt),
       trouble_{Cause::unavailable, "it has not answered"} {
   check_label(settings_.label);
   link_->start(*this);
@@ -49,10 +50,29 @@ Client::~Client() {
   {
     const Lock lock(mutex_);
     tell(protocol::Goodbye{});
-    current_.reset();
     closing_ = true;
+    if (settings_.keeper && current_) {
+      witness_ = current_->session.witness();
+      contain([&]() STRAKE_REQUIRES(client_mutex) { current_->session.end({}); });
+    }
+    current_.reset();
   }
   link_->stop();
+  if (settings_.keeper) store_cache();
+}
+
+void Client::store_cache() noexcept try {
+  Lock lock(mutex_);
+  // What is stored stays right, so it is worth replacing only if this process has had to fetch.
+  constexpr std::size_t share_worth_storing = 50;
+  const bool has_news = counters_.bytes_received > stored_bytes_ / share_worth_storing ||
+                        cache_.bytes() > stored_bytes_ + stored_bytes_ / share_worth_storing;
+  if (broken_ || !witness_ || !has_news) return;
+  const StoredCache cache{protocol::CachedState::of(*witness_),
+                          cache_.copies_to_store(witness_->commit)};
+  lock.unlock();
+  settings_.keeper->save(cache);
+} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the next start fetches more.
 }
 
 void Client::disown() noexcept {

@@ -34,6 +34,7 @@ struct Settings {
   std::vector<std::string> addresses = {""};
   std::optional<std::uint64_t> cluster;  // As the URL has it.
   bool prefers_standby = false;
+  std::shared_ptr<CacheKeeper> keeper{};  // May be null.
 };
 
 // One connection and one page cache, shared by threads. It reconnects by itself. Each wait in a
@@ -227,6 +228,8 @@ class Client final : private Link::Listener {
   [[nodiscard]] Reply insist(Lock& lock, const protocol::Request& request)
       STRAKE_REQUIRES(client_mutex);
 
+  // Call once the link has stopped.
+  void store_cache() noexcept;
   void identify() STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] bool has_claim(protocol::Key claim) const STRAKE_REQUIRES(client_mutex);
   // Call as the program is about to get ClaimLost, or false from held().
@@ -256,6 +259,8 @@ class Client final : private Link::Listener {
   OpenUploads uploads_{mutex_};
   std::unique_ptr<Waiters> waiters_ STRAKE_GUARDED_BY(client_mutex) = std::make_unique<Waiters>();
   PageCache cache_ STRAKE_GUARDED_BY(client_mutex);
+  std::optional<StoredCache> stored_ STRAKE_GUARDED_BY(client_mutex);  // Until the first session.
+  std::size_t stored_bytes_ STRAKE_GUARDED_BY(client_mutex) = 0;  // What the cache took from that.
   Search search_ STRAKE_GUARDED_BY(client_mutex){*link_, settings_.addresses, settings_.cluster};
   Pace pace_ STRAKE_GUARDED_BY(client_mutex);
   std::optional<Current> current_ STRAKE_GUARDED_BY(client_mutex);

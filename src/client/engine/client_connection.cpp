@@ -33,11 +33,11 @@ void Client::on_connected(Link::Attempt attempt) {
   if (!heeds(attempt)) return;
   search_.on_greeted(attempt, now());
   contain([&]() STRAKE_REQUIRES(client_mutex) {
-    link_->send(attempt,
-                encode(protocol::Hello{
-                    protocol::version, settings_.account, settings_.secret, settings_.label,
-                    current_ ? current_->session.witness() : witness_, search_.lineage(),
-                    protocol::Release::own(), settings_.prefers_standby}));
+    link_->send(attempt, encode(protocol::Hello{
+                             protocol::version, settings_.account, settings_.secret,
+                             settings_.label, current_ ? current_->session.witness() : witness_,
+                             search_.lineage(), protocol::Release::own(), settings_.prefers_standby,
+                             stored_ ? std::optional(stored_->state) : std::nullopt}));
   });
 }
 
@@ -122,6 +122,10 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
     probe<"cache dropped for a new history">();
     ++counters_.restores;
     cache_.clear();
+  }
+  if (auto stored = std::exchange(stored_, std::nullopt); stored && welcome.has_cached_state) {
+    cache_.take_stored(std::move(stored->copies));
+    stored_bytes_ = cache_.bytes();
   }
   const Time greeted = search_.on_welcome(attempt);
   current_.emplace(Current{.session = {cache_, welcome, greeted},

@@ -43,6 +43,17 @@ struct SignedLineage {
   std::string signature;
 };
 
+// The state of a cache that a client has on disk. Unlike a Witness, it never stops a server.
+struct CachedState {
+  std::uint64_t history = 0;
+  CommitNumber commit = 0;
+  std::uint64_t commit_epoch = 0;
+
+  [[nodiscard]] static CachedState of(const Witness& witness) {
+    return {witness.history, witness.commit, witness.commit_epoch};
+  }
+};
+
 // The client's first frame. Its first field is the version in every version.
 struct Hello {
   static constexpr bool extensible = true;
@@ -54,6 +65,7 @@ struct Hello {
   SignedLineage lineage{};  // Of the server that gave the witness.
   Release release = Release::own();
   bool prefers_standby = false;  // The session will only read, so a standby may give it.
+  std::optional<CachedState> cached{};
 };
 
 // A Hello leaves out a lineage that lists more.
@@ -78,6 +90,7 @@ struct Welcome {
   Release release = Release::own();
   std::optional<std::uint64_t> limited_tag{};  // Of a limited account: see Owner::Kind::upload.
   bool from_standby = false;
+  bool has_cached_state = false;  // The Hello's is `state`, or an earlier one of its history.
 };
 
 }  // namespace strake::protocol

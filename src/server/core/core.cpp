@@ -375,9 +375,15 @@ std::variant<Core::Admitted, Failure> Core::on_open(Peer peer, const protocol::H
   // A standby numbers its sessions by itself, so their keys would be those of the primary's.
   const sequences::Key id_key =
       session.only_reads ? sequences::Key() : core.store.id_key(session.id);
+  // An old disk that is served again gives its commits' numbers to others, in another epoch.
+  const auto& cached = hello.cached;
+  const bool has_cached_state =
+      cached && cached->history == core.store.history() &&
+      cached->commit <= core.publisher.witness().commit &&
+      cached->commit_epoch == epoch_of(cached->commit, core.store.epochs());
   return Admitted{
       {core.publisher.witness(), session.id, core.settings.read_lease, core.settings.session_lease,
-       id_key, protocol::Release::own(), limited_tag, core.settings.on_standby},
+       id_key, protocol::Release::own(), limited_tag, core.settings.on_standby, has_cached_state},
       session.holder};
 }
 

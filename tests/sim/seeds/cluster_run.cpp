@@ -79,7 +79,8 @@ class ClusterRun {
   }
 
   void with_auditor(const std::function<void(Database&, history::Worker&)>& job) {
-    Database database = world_.connect(auditor_, {.cache_bytes = limits::mib, .timeout = 30s});
+    Database database = world_.connect(
+        auditor_, {.cache_bytes = limits::mib, .timeout = 30s, .keeper = crew_.keeper});
     history::Worker worker(database, crew_.surroundings(auditor_), crew_.grapevine(), plan_.shape,
                            scheduler_.dice().next());
     job(database, worker);

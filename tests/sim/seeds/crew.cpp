@@ -66,6 +66,7 @@ void Crew::run_process(Workstation& station) {
       .cache_bytes = dice.percent(50) ? dice.scale(1, 64 * limits::kib) : 4 * limits::mib,
       .timeout = dice.percent(50) ? dice.scale(300ms, 5s) : 30s};
   if (plan_.shape.shelf > 0) settings.account = station.machine.name();
+  if (dice.percent(50)) settings.keeper = keeper;
   std::shared_ptr<Database> database = connect(station, settings);
   settings.prefers_standby = true;
   std::shared_ptr<Database> reader =

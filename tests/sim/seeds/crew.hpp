@@ -1,5 +1,6 @@
 #pragma once
 #include "history/workload/worker.hpp"
+#include "sim/memory_keeper.hpp"
 #include "sim/seeds/plan.hpp"
 
 namespace strake::sim {
@@ -26,6 +27,8 @@ class Crew {
   [[nodiscard]] history::Surroundings surroundings(Workstation& station);
   [[nodiscard]] history::Grapevine& grapevine() { return grapevine_; }
   [[nodiscard]] history::History& history() { return history_; }
+  // One for all processes, so that each finds the cache of whichever ended last.
+  const std::shared_ptr<MemoryKeeper> keeper = std::make_shared<MemoryKeeper>();
 
  private:
   // Null if the work is over first.

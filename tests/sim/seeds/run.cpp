@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::int64_t drift_ppm = 10'000;
 constexpr unsigned steps_after_adoption = 30;
-const client::Settings auditor_settings{.cache_bytes = limits::mib, .timeout = 30s};
 
 class Run {
  public:
@@ -53,7 +52,8 @@ class Run {
   }
 
   void with_auditor(const std::function<void(Database&, history::Worker&)>& job) {
-    Database database = world_.connect(auditor_, auditor_settings);
+    Database database = world_.connect(
+        auditor_, {.cache_bytes = limits::mib, .timeout = 30s, .keeper = crew_.keeper});
     history::Worker worker(database, crew_.surroundings(auditor_), crew_.grapevine(), plan_.shape,
                            world_.scheduler().dice().next());
     job(database, worker);

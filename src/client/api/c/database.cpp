@@ -35,7 +35,8 @@ strake_code strake_connect(const char* url, const strake_options* options, strak
   return give(db, [&](Call& call) {
     const strake_options given = to_options(options);
     Options chosen{.label = std::string(or_empty(given.label)),
-                   .prefer_standby = given.prefer_standby != 0};
+                   .prefer_standby = given.prefer_standby != 0,
+                   .cache_folder = std::string(or_empty(given.cache_folder))};
     if (given.cache_bytes != 0) chosen.cache_bytes = given.cache_bytes;
     if (given.timeout_ms != 0) chosen.timeout = to_milliseconds(given.timeout_ms);
     call.throw_if_cancelled();

@@ -1,5 +1,6 @@
 #include "api/connect/connect.hpp"
 
+#include "api/connect/cache_file.hpp"
 #include "link/dial.hpp"
 #include "net/threads.hpp"
 #include "tree/rebalancer.hpp"
@@ -13,6 +14,9 @@ std::shared_ptr<client::Client> api::connect(std::string_view url, Options optio
   constexpr std::chrono::milliseconds longest = std::chrono::years(10);
 
   net::Dialed dialed = net::dial(url);
+  std::shared_ptr<CacheFile> keeper;
+  if (!options.cache_folder.empty())
+    keeper = std::make_shared<CacheFile>(options.cache_folder, dialed.secret, options.label);
   auto client = std::make_unique<client::Client>(
       wrap(std::move(dialed.link)), client::Settings{.account = std::move(dialed.account),
                                                      .secret = std::move(dialed.secret),
@@ -21,7 +25,8 @@ std::shared_ptr<client::Client> api::connect(std::string_view url, Options optio
                                                      .timeout = std::min(options.timeout, longest),
                                                      .addresses = std::move(dialed.addresses),
                                                      .cluster = dialed.cluster,
-                                                     .prefers_standby = options.prefer_standby});
+                                                     .prefers_standby = options.prefer_standby,
+                                                     .keeper = std::move(keeper)});
   return tree::Rebalancer::employ(std::move(client), [](std::function<void()> body) {
     return net::start_thread("strake-upkeep", std::move(body));
   });

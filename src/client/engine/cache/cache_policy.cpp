@@ -464,6 +464,9 @@ void CachePolicy::add_confirmations(protocol::Fetch& fetch, Time now) {
     probe<"untracked copy confirmed">();
     Copy& copy = *cache_.find(*page);
     requests.push_back({*page, {}, true, wish_for(copy.usage, now)});
+    // Much may have changed since it was stored, and each of those objects would take a round trip.
+    if (copy.stored && copy.known.ranges().size() <= limits::narrow_ranges)
+      requests.back().objects = copy.known;
     if (!copy.narrow || copy.usage.asked_to_narrow < now - between_narrowings) continue;
     // It has just been narrowed, and so will not take the notices that come with the reply.
     requests.back().objects = copy.known;

@@ -52,6 +52,7 @@ PageCache::Copy* PageCache::merge(const protocol::PageReply& reply, const Part& 
   if (!reply.covers.empty()) copy.page_size = reply.size;
   copy.version = reply.version;
   copy.narrow = reply.narrow;
+  copy.stored = false;
   copy.standing = unseen_release_ != 0 ? Standing::unretained : reply.standing;  // N8
   advance_generation();
   return &copy;
@@ -59,7 +60,7 @@ PageCache::Copy* PageCache::merge(const protocol::PageReply& reply, const Part& 
 
 void PageCache::keep_if_room(PageId page, const Page& image, CommitNumber version) {
   const Copy* old = find(page);
-  if (old != nullptr &&
+  if (old != nullptr && !old->stored &&
       (old->version > version || old->image.same_as(image) || old->standing == Standing::retained ||
        (old->tracked() && old->was_whole()))) {
     return;
@@ -72,6 +73,7 @@ void PageCache::keep_if_room(PageId page, const Page& image, CommitNumber versio
   if (copy.tracked()) untrack(page, copy, version);
   static_cast<Part&>(copy) = Part::whole(image);
   copy.version = copy.current_through = version;
+  copy.stored = false;
   bytes_ = after;
   advance_generation();
 }
@@ -275,6 +277,50 @@ std::optional<PageId> PageCache::take_unconfirmed() {
     if (const Copy* copy = find(page); copy != nullptr && !copy->tracked()) return page;
   }
   return std::nullopt;
+}
+
+std::vector<StoredCopy> PageCache::copies_to_store(CommitNumber state) const {
+  std::vector<StoredCopy> stored;
+  for (const auto& [page, copy] : copies_) {
+    const CommitNumber through = std::min(copy.current_through, state);
+    if (copy.known.empty() || copy.version > through) continue;
+    stored.push_back({page, copy.version, through, copy.page_size, copy.known, copy.image});
+  }
+  std::ranges::sort(stored, {}, &StoredCopy::page);
+  return stored;
+}
+
+void PageCache::take_stored(std::vector<StoredCopy> copies) {
+  for (StoredCopy& stored : copies) {
+    if (find(stored.page) != nullptr) continue;
+    Copy& copy = find_or_add(stored.page);
+    static_cast<Part&>(copy) = {std::move(stored.image), std::move(stored.known), stored.page_size};
+    copy.stored = true;
+    copy.version = stored.version;
+    copy.current_through = stored.current_through;
+    bytes_ += copy.image.size();
+    unconfirmed_.push_back(stored.page);
+  }
+  std::ranges::sort(unconfirmed_, std::greater());  // Programs mostly read upwards.
+  stored_ = unconfirmed_;
+  trim();
+  advance_generation();
+}
+
+std::optional<PageId> PageCache::next_stored() {
+  while (!stored_.empty()) {
+    const PageId page = stored_.back();
+    stored_.pop_back();
+    if (const Copy* copy = find(page); copy != nullptr && copy->stored) return page;
+  }
+  return std::nullopt;
+}
+
+void PageCache::confirm_stored(PageId page, CommitNumber state) {
+  Copy* copy = find(page);
+  if (copy == nullptr || !std::exchange(copy->stored, false)) return;
+  copy->current_through = std::max(copy->current_through, state);
+  advance_generation();
 }
 
 void PageCache::clear() {

@@ -7,6 +7,7 @@
 #include "engine/cache/guesses.hpp"
 #include "engine/cache/newcomers.hpp"
 #include "engine/cache/part.hpp"
+#include "engine/cache/stored_cache.hpp"
 #include "model/redo.hpp"
 #include "protocol/replies.hpp"
 
@@ -25,12 +26,14 @@ struct Footprint;
 //    sends of that page is cached (N8).
 // 5. A tracked copy learns objects only from replies and from redo, as the server assumes (N18).
 // 6. No copy is a remnant, since a damaged page may be mended with no commit to say so.
+// 7. A copy that an earlier process has stored serves nobody. It is only the base of a fetch.
 class PageCache {
  public:
   struct Copy : Part {
     Standing standing = Standing::untracked;
     bool narrow =
         false;  // The server knows which objects it holds, or will when it next tracks it.
+    bool stored = false;  // By an earlier process, and the server has yet to confirm it.
     bool referenced = false;
     bool spared = false;  // By the clock, since it was last referenced.
     CommitNumber version = 0;
@@ -39,7 +42,7 @@ class PageCache {
 
     [[nodiscard]] bool tracked() const { return standing != Standing::untracked; }
     [[nodiscard]] bool valid_at(CommitNumber snapshot) const {
-      return version <= snapshot && (tracked() || snapshot <= current_through);
+      return version <= snapshot && (tracked() || (snapshot <= current_through && !stored));
     }
   };
 
@@ -98,6 +101,13 @@ class PageCache {
   // One of the copies that were current then or were released, for the server to confirm.
   [[nodiscard]] std::optional<PageId> take_unconfirmed();
   void clear();
+  // For the next process, and from the last. Nothing may be tracked.
+  [[nodiscard]] std::vector<StoredCopy> copies_to_store(CommitNumber state) const;
+  void take_stored(std::vector<StoredCopy> copies);
+  // One of those that the server has yet to confirm. It gives each once.
+  [[nodiscard]] std::optional<PageId> next_stored();
+  // The server has said that the page, as its copy had it, is unchanged in that state.
+  void confirm_stored(PageId page, CommitNumber state);
 
   // Changes whenever a page may have stopped being retained, or have changed.
   [[nodiscard]] std::uint64_t generation() const { return generation_; }
@@ -139,6 +149,7 @@ class PageCache {
   std::vector<Eviction> unseen_evictions_;
   std::vector<PageId> uncachable_;  // Sorted: the pages in both of those, as of note_seen().
   std::vector<PageId> unconfirmed_;
+  std::vector<PageId> stored_;
   protocol::MessageNumber unseen_release_ = 0;  // Of all retained locks. Zero if there is none.
   Guesses guesses_;
   Newcomers newcomers_;

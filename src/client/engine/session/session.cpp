@@ -336,10 +336,25 @@ void Session::prepare(Fetch& fetch, Footprint& reader, Call& call, Time now) {
     }
     call.gaps = fetch.upkeep.size();
     // An old snapshot's pages would not be cached.
-    if (now - reader.began < read_lease_ || !reader.snapshot)
+    if (now - reader.began < read_lease_ || !reader.snapshot) {
       cache_policy_.add_requests(fetch, now);
+    } else if (fetch.upkeep.empty()) {
+      add_stored(fetch);
+      call.confirms_at = reader.snapshot;
+    }
   }
   add_bases(fetch, reader, call);
+}
+
+// The server tracks nothing for a long view, which would then ask about each stored copy in turn.
+void Session::add_stored(Fetch& fetch) {
+  while (fetch.upkeep.size() < limits::upkeep_per_fetch) {
+    const auto page = cache_.next_stored();
+    if (!page) return;
+    if (std::ranges::count(fetch.pages, *page, &PageRequest::page) > 0) continue;
+    // A whole copy also gets what has changed, as far as the reply has room.
+    fetch.upkeep.push_back({*page, {}, !cache_.find(*page)->known.is_all(), Keep::no});
+  }
 }
 
 // A request that has a base already asks only whether the page has changed.

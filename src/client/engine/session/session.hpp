@@ -29,7 +29,8 @@ struct Call {
   std::vector<protocol::PageRequest> owed;
   Miss miss = Miss::first;  // That its references are followed from.
   std::size_t gaps = 0;  // This many of its upkeep, from the first, are its transaction's guesses.
-  protocol::Key update = 0;  // Whose fetch it is, unless it is a view's.
+  protocol::Key update = 0;                 // Whose fetch it is, unless it is a view's.
+  std::optional<CommitNumber> confirms_at;  // The snapshot, if its upkeep is all stored copies.
   bool bulk = false;
   bool ping = false;
   bool aimed = false;  // The server chooses its pages.
@@ -156,6 +157,7 @@ class Session {
   [[nodiscard]] PageCache::Copy* tracked_for(const Footprint& update, PageId page);
   void disclose(Footprint& footprint, protocol::Disclosure& disclosure, Time now) const;
   void prepare(protocol::Fetch& fetch, Footprint& reader, Call& call, Time now);
+  void add_stored(protocol::Fetch& fetch);
   void add_bases(protocol::Fetch& fetch, const Footprint& reader, Call& call);
   // Throws Malformed unless the answer is of a kind that an unanswered request may get.
   [[nodiscard]] Call& call_for(const protocol::Answer& answer) const;

@@ -69,6 +69,18 @@ Failure read_too_early(ObjectId object) {
           object};
 }
 
+// The reply is about a stored copy in a long view's state, and `part` is what it made of that copy.
+void take_confirmation(PageCache& cache, const PageReply& reply, const Part& part,
+                       CommitNumber state) {
+  if (!reply.content.whole() || !reply.changed) return;
+  if (reply.changed->empty()) return cache.confirm_stored(reply.page, state);
+  if (!part.known.is_all()) return;
+  cache.keep_if_room(reply.page, part.image, reply.version);
+  PageCache::Copy* copy = cache.find(reply.page);
+  if (copy != nullptr && !copy->stored && !copy->tracked() && copy->version == reply.version)
+    copy->current_through = std::max(copy->current_through, state);
+}
+
 }  // namespace
 
 void Session::refuse_unknown(std::span<Answer> answers) const {
@@ -249,7 +261,9 @@ void Session::take_pages(Pages& reply, Call& call, Time now) {
   }
   call.owed = std::move(withheld);
   for (std::size_t i = 0; const PageReply& page : reply.upkeep) {
-    PageCache::Copy* copy = take_page(page, base_of(page), 0, now);
+    Part& base = base_of(page);
+    PageCache::Copy* copy = take_page(page, base, 0, now);
+    if (call.confirms_at) take_confirmation(cache_, page, base, *call.confirms_at);
     if (i++ >= call.gaps) continue;
     cache_.guesses().note_followed(Miss::gap, Guesses::bytes_for_a_page + page.content.size());
     if (copy != nullptr) copy->usage.guessed = Miss::gap;
