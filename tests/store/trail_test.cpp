@@ -336,6 +336,22 @@ TEST(StoredTrail, StopsNoCommitOnAFullDiskAndCatchesUpAfterwards) {
   }
 }
 
+TEST(StoredTrail, KeepsLittleInMemoryWhileTheDiskIsFull) {
+  TrailOptions bounded = StoreOptions::tiny().trail;
+  bounded.most_unsaved_bytes = 32 << 10;
+  TrailRig rig(13, bounded);
+  rig.churn(50);
+  rig.settle();
+  rig.disk.set_capacity(rig.disk.used_bytes("pages"), "pages");
+  rig.churn(600);
+  rig.disk.set_capacity(std::uint64_t{1} << 30, "pages");
+  rig.churn(50);
+  const std::size_t missing = rig.verify();
+  EXPECT_THAT(missing, testing::AllOf(testing::Gt(0), testing::Le(600)));
+  rig.restart();
+  EXPECT_LE(rig.verify(), missing);
+}
+
 TEST(StoredTrail, RefusesAPositionThatItNeverHad) {
   TrailRig rig(11);
   rig.churn(5);

@@ -131,8 +131,8 @@ bool Watcher::take_subscription(Call& call) {
 
 News Watcher::take_feed() {
   News news = feed_->take();
-  std::erase_if(news.changes, [&](const Change& it) { return it.commit <= told_.commit; });
-  std::erase_if(news.authors, [&](const Author& it) { return it.commit <= told_.commit; });
+  std::erase_if(news.changes, [&](const auto& it) { return it.commit <= told_.commit; });
+  std::erase_if(news.authors, [&](const auto& it) { return it.commit <= told_.commit; });
   if (told_ && feed_->through > told_.commit) told_ = {told_.history, *feed_->through};
   if (!news) return news;
   const auto& current = client_->current_;

@@ -27,7 +27,6 @@ bool Trail::save() {
   retry_save_at_ = disk_.steady_now() + trail_retry_period;
   lock.lock();
   if (unsaved_bytes() > options_.most_unsaved_bytes) {
-    probe<"trail given up for lack of room">();
     discard_unsaved();
   }
   return false;
@@ -94,7 +93,6 @@ Progress Trail::trim() {
   }
   while (volumes_.size() > 1 && (options_.keep_none() || bytes() > options_.bytes ||
                                  now - volumes_[1].name.begun > options_.age)) {
-    probe<"trail trimmed">();
     discard(volumes_.front());
     volumes_.erase(volumes_.begin());
   }
