@@ -119,6 +119,32 @@ TEST_F(ForgedWrites, AnIndexThatItHasSpoiltCanBeDropped) {
   expect_secret_unchanged();
 }
 
+TEST_F(ForgedWrites, AnIndexWhoseBranchIsCutShortCanBeDropped) {
+  const ObjectId root = object_id(root_of(deck), tree::branch_serial);
+  const Buffer whole = stored(root);
+  const Bytes cut = whole.bytes().first(whole.size() - 1);
+  forge([&](Work& work) { work.put(root, Kind::internal, cut); });
+  EXPECT_NE(ask({"dump"}).code, 0);
+  admin.update([](Transaction& tx) { tx.drop_index("deck"); });
+  EXPECT_EQ(ask({"dump"}).code, 0);
+  expect_secret_unchanged();
+}
+
+TEST_F(ForgedWrites, AFileThatItHasSpoiltCanBeDroppedAndReverted) {
+  const Revision sound = admin.create_revision("sound");
+  const ObjectId chunk = object_id(chunks_of(deck.drawing)[0], chunk_serial);
+  const Buffer stub = stored(deck.drawing);
+  forge([&](Work& work) {
+    work.put(deck.drawing, Kind::stub, stub.bytes());
+    work.erase(chunk);
+  });
+  EXPECT_THROW(std::ignore = read(admin, deck.drawing), Corrupt);
+  admin.update([](Transaction& tx) { tx.drop_file("deck"); });
+  admin.update([&](Transaction& tx) { tx.revert("deck", sound); });
+  EXPECT_TRUE(read(admin, deck.drawing) == deck.text(drawing_size));
+  everyday_edit(sub);
+}
+
 TEST_F(ForgedWrites, ItsLocksOnAnothersBlockHoldNobodyUp) {
   const protocol::PageObjects all{page_of(secret.parts[0]), ObjectSet::all()};
   RawClient raw(sub_url);

@@ -66,16 +66,18 @@ void Tree::destroy() const {
 }
 
 void Tree::destroy(PageId page, const Branch& branch) const {
-  for (const Branch::Child& child : branch.children()) {
+  // A limited account may have spoilt its index, which must not keep that from being dropped. So
+  // this reads no key, and passes over what is no child.
+  for (std::size_t index = 0; index < branch.count(); ++index) {
+    const PageId child = branch.page(index);
     if (branch.level() > 1) {
-      const auto lower = this->branch(child.page, &Work::find);
-      // A limited account may have spoilt its index, which must not keep that from being dropped.
-      if (is_child(lower, branch)) destroy(child.page, lower.value());
+      const auto lower = this->branch(child, &Work::find);
+      if (is_child(lower, branch)) destroy(child, lower.value());
       continue;
     }
-    note_near(child.page);
-    const Page leaf = work_->read_page(child.page);
-    for (const Object& object : leaf.objects()) work_->erase(object_id(child.page, object.serial));
+    note_near(child);
+    const Page leaf = work_->read_page(child);
+    for (const Object& object : leaf.objects()) work_->erase(object_id(child, object.serial));
   }
   work_->erase(object_id(page, branch_serial));
 }
