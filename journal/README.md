@@ -207,3 +207,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 206 [The administrator's day](206-the-administrators-day.md)
 - 207 [Compressing on slow links](207-compressing-on-slow-links.md)
 - 210 [Who changed what](210-who-changed-what.md)
+- 215 [Testing rights, the trail and standbys](215-testing-rights-the-trail-and-standbys.md)
