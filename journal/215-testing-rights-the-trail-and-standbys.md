@@ -20,6 +20,7 @@ programs, from the manual, through the command line and the Python package. No b
 | Expiring revisions | A name given again, a failover, a restore, odd times | Right |
 | `strake ls` | Against a scan, after 1,500 random edits, an upload, a revert, a drop and switchovers | Within 0.3% of 20 MB. Small objects count 8 bytes more each |
 | Compression | The Duplex Apartment at 30 ms and 20 Mbit/s. Then 301 views under edits and broken connections | All exact. A scan took 0.22 of the bytes, and random bytes took no more than before |
+| `cache_folder`, briefly | 14 connections, after edits, a restart, a restore, damage to the file and `ungrant`, and as another account | Each was exact or denied. A warm start took 35 KB in place of 5.8 MB |
 | [A copy from before a restore](165-a-copy-from-before-a-restore.md) | The old URL was limited, or revoked later, or both other members were replaced | The copy stopped within a second each time |
 | [A copy of the archive](166-a-copy-of-the-archive.md) | One or both standbys had a copy, and the primary was killed under load | With one, the other led and the restore was whole. With both, a restore from the original was short and exited with 0, which the limits allow when no running member has it |
 
