@@ -229,11 +229,8 @@ bool Listener::receive(std::uint64_t number, PendingClient& pending_client,
     const bool sent_on = !serves && !is_reader && !route.rejection.holder.empty();
     const bool stays =
         !serves && !reads_here && !sent_on && now < pending_client.arrived + longest_hold;
-    if (route.members && kind == protocol::version && !(stays && pending_client.held)) {
-      channel.send(protocol::ServerFrame(*route.members));
-      routing_.strays().on_hello(first_frame, pending_client.incoming_client.peer.address, sent_on,
-                                 now);
-      if (!serves && route.on_unserved) route.on_unserved(decode_hello(first_frame.bytes()));
+    if (kind == protocol::version && !(stays && pending_client.held)) {
+      name_members(pending_client.incoming_client, first_frame, route, serves, sent_on, now);
     }
     pending_client.held = stays ? std::optional(first_frame) : std::nullopt;
     if (stays) return true;
@@ -251,6 +248,14 @@ bool Listener::receive(std::uint64_t number, PendingClient& pending_client,
     }
     return pending_client.submitted;
   });
+}
+
+void Listener::name_members(IncomingClient& incoming_client, const Buffer& hello,
+                            const Routing::State& route, bool serves, bool sent_on, Time now) {
+  if (!route.members) return;
+  incoming_client.channel->send(protocol::ServerFrame(*route.members));
+  routing_.strays().on_hello(hello, incoming_client.peer.address, sent_on, now);
+  if (!serves && route.on_unserved) route.on_unserved(decode_hello(hello.bytes()));
 }
 
 bool Listener::is_confirmed(std::uint64_t number, Time arrived, const Routing::State& route) {

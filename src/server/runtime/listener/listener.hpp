@@ -56,6 +56,9 @@ class Listener {
   void shake_hands_elsewhere(std::uint64_t number, std::shared_ptr<net::Channel> channel);
   [[nodiscard]] bool receive(std::uint64_t number, PendingClient& pending_client,
                              const Buffer& first_frame);
+  // In a cluster, tells the client who the members are, and notes that it has called.
+  void name_members(IncomingClient& incoming_client, const Buffer& hello,
+                    const Routing::State& route, bool serves, bool sent_on, Time now);
   // Whether this standby may answer its Hello. If not yet, it is attended to again.
   [[nodiscard]] bool is_confirmed(std::uint64_t number, Time arrived, const Routing::State& route);
   void admit(IncomingClient& incoming_client, Bytes first_frame, const Routing::State& route,
