@@ -102,7 +102,10 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
     if (holds_nothing(disk, folder)) continue;
     disk.make_folder(folder);
     for (const std::string& name : disk.list(folder)) {
-      if (!name.ends_with("/lost+found")) open_existing(disk, name)->force();
+      if (name.ends_with("/lost+found")) continue;
+      // Each history leaves empty files in the trail: mere names, which the folder's flush keeps.
+      const auto file = open_existing(disk, name);
+      if (file->size() > 0 || !trail::VolumeName::parse(name)) file->force();
     }
     disk.force_folder(folder);
   }
