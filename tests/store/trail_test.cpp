@@ -222,7 +222,7 @@ TEST(StoredTrail, ReportsAnyDamageToItsFilesAndGivesNoWrongList) {
     rig.churn(300);
     for (int blow = 0; blow < 4; ++blow) {
       const auto names = rig.files("pages/trail");
-      const std::string name = names.at(rig.draw(names.size()));
+      const std::string& name = names.at(rig.draw(names.size()));
       const std::uint64_t size = rig.disk.open(name)->size();
       const std::uint64_t block = storage::round_down(rig.draw(size + 1));
       const auto kind = rig.draw(4);

@@ -63,6 +63,28 @@ std::string change_row(const Cells&... cells) {
   return fmt::format("{:30}  {:>10}  {:7}  {:12}  {}\n", cells...);
 }
 
+std::string change_as_text(const TrailEntry& entry, bool first) {
+  return (first ? change_row("TIME", "COMMIT", "CHANGE", "ACCOUNT", "LABEL") : "") +
+         change_row(backup::to_string(entry.time), entry.position.commit, kind_of_change(entry),
+                    printable(entry.account), printable(entry.label));
+}
+
+std::string change_as_json(const TrailEntry& entry, bool first) {
+  EntryJson json = author_json(entry);
+  json["change"] = kind_of_change(entry);
+  return (first ? "[" : ",\n") + entry_text(json);
+}
+
+std::string closing_line(const TrailPage& last, std::size_t shown) {
+  if (last.more)
+    return fmt::format("For earlier changes, add --before {}\n", last.next.to_string());
+  if (last.begins.commit > 0) {
+    return fmt::format("The trail begins after {}, and knows of no {}change\n",
+                       last.begins.to_string(), shown > 0 ? "earlier " : "");
+  }
+  return shown == 0 ? "No commit has changed it\n" : "";
+}
+
 }  // namespace
 
 void history(const Target& target, const HistoryArguments& arguments) {
@@ -83,29 +105,14 @@ void history(const Target& target, const HistoryArguments& arguments) {
     }
     std::string text;
     for (const TrailEntry& entry : page.entries) {
-      if (arguments.as_json) {
-        EntryJson json = author_json(entry);
-        json["change"] = kind_of_change(entry);
-        text += (shown == 0 ? "[" : ",\n") + entry_text(json);
-      } else {
-        if (shown == 0) text += change_row("TIME", "COMMIT", "CHANGE", "ACCOUNT", "LABEL");
-        text += change_row(backup::to_string(entry.time), entry.position.commit,
-                           kind_of_change(entry), printable(entry.account), printable(entry.label));
-      }
+      text +=
+          arguments.as_json ? change_as_json(entry, shown == 0) : change_as_text(entry, shown == 0);
       ++shown;
     }
     write_output(text);
   }
   end_list();
-  if (arguments.as_json) return;
-  if (page.more) {
-    write_output(fmt::format("For earlier changes, add --before {}\n", page.next.to_string()));
-  } else if (page.begins.commit > 0) {
-    write_output(fmt::format("The trail begins after {}, and knows of no {}change\n",
-                             page.begins.to_string(), shown > 0 ? "earlier " : ""));
-  } else if (shown == 0) {
-    write_output("No commit has changed it\n");
-  }
+  if (!arguments.as_json) write_output(closing_line(page, shown));
 }
 
 void commits(const Target& target, const CommitsArguments& arguments) {
@@ -113,6 +120,7 @@ void commits(const Target& target, const CommitsArguments& arguments) {
   Database db(open_client(target, "strake commits"));
   const std::vector<FileId> files = db.view([&](View& view) {
     std::vector<FileId> found;
+    found.reserve(arguments.files.size());
     for (const std::string& name : arguments.files)
       found.push_back(named_or_missing(view.file(name), "file", name));
     return found;
