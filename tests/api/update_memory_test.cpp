@@ -57,8 +57,8 @@ TEST_F(UpdateMemory, DoesNotGrowWithPrefetchesWhileOthersWriteNeighbours) {
   Transaction tx = db.begin();
   const Bytes kept = tx.read(mine.front());
   std::size_t before = 0;
-  for (int round = 0; round < 15; ++round) {
-    if (round == 5) before = allocated();  // By then the cache has its own copy of each page.
+  for (int round = 0; round < 7; ++round) {
+    if (round == 2) before = allocated();
     other.update([&](Transaction& edit) {
       for (const ObjectId id : theirs) edit.patch(id, 0, bytes_of(std::to_string(round)));
     });

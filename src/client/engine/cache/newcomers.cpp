@@ -16,11 +16,13 @@ constexpr int most_owed = 16 * notices_for_a_page;
 // One round in so many takes in all that it reads, so that accounts in debt go on having trials.
 constexpr std::uint32_t rounds_for_a_sample = 64;
 constexpr std::uint32_t rounds_of_a_quick_return = 4;
+constexpr std::size_t places_in_a_row = 1024;
 
 }  // namespace
 
 Newcomers::Newcomers(std::size_t capacity)
-    : places_(std::bit_ceil(std::clamp<std::size_t>(2 * capacity / limits::page, 1024, 1 << 20))) {
+    : places_(std::bit_ceil(
+          std::clamp<std::size_t>(2 * capacity / limits::page, places_in_a_row, 1 << 20))) {
   // A small cache soon shows whether its pages last until they are used again.
   const std::size_t pages = (capacity / limits::page) + 1;
   balances_.fill(static_cast<int>(std::min<std::size_t>(most_earned, pages * notices_for_a_page)));
@@ -31,9 +33,19 @@ std::size_t Newcomers::place_of(PageId page) const {
   return (page + (page / places_ * 0x9e37'79b1)) & (places_ - 1);
 }
 
+Newcomers::Sighting& Newcomers::sighting_for(PageId page) {
+  const std::size_t place = place_of(page);
+  std::vector<Sighting>& row = sightings_[place / places_in_a_row];
+  if (row.empty()) row.resize(places_in_a_row);
+  return row[place % places_in_a_row];
+}
+
 Past Newcomers::past_of(PageId page) const {
   if (sightings_.empty()) return Past::unknown;
-  const Sighting& last = sightings_[place_of(page)];
+  const std::size_t place = place_of(page);
+  const std::vector<Sighting>& row = sightings_[place / places_in_a_row];
+  if (row.empty()) return Past::unknown;
+  const Sighting& last = row[place % places_in_a_row];
   const bool is_first_visit = last.past == Past::seen_once && last.round == round_;
   return last.page != page || is_first_visit ? Past::unknown : last.past;
 }
@@ -49,7 +61,7 @@ void Newcomers::on_sighting(PageId page, CommitNumber version, Usage* trial) {
     trial->past = past_of(page);
   }
   if (sightings_.empty()) return;
-  Sighting& last = sightings_[place_of(page)];
+  Sighting& last = sighting_for(page);
   const auto low_bits = static_cast<std::uint32_t>(version);
   Past past = Past::seen_once;
   if (last.page == page) {
@@ -77,15 +89,15 @@ void Newcomers::on_departure(PageId page, CommitNumber version, Usage& usage) {
   const std::uint32_t tried = std::exchange(usage.on_trial_since, 0);
   if (tried != 0) adjust(usage.past, -notices_for_a_stay);
   if (!sightings_.empty() && (proven || tried != 0)) {
-    sightings_[place_of(page)] = {page, static_cast<std::uint32_t>(version), tried,
-                                  proven ? Past::proven : Past::in_vain};
+    sighting_for(page) = {page, static_cast<std::uint32_t>(version), tried,
+                          proven ? Past::proven : Past::in_vain};
   }
 }
 
 void Newcomers::adjust(Past past, int notices) {
   int& balance = balances_[static_cast<std::size_t>(past)];
   balance = std::clamp(balance + notices, -most_owed, most_earned);
-  if (balance < 0) sightings_.resize(places_);
+  if (balance < 0) sightings_.resize(places_ / places_in_a_row);
 }
 
 }  // namespace strake::client

@@ -39,11 +39,14 @@ class Newcomers {
   };
 
   [[nodiscard]] std::size_t place_of(PageId page) const;
+  [[nodiscard]] Sighting& sighting_for(PageId page);
   [[nodiscard]] Past past_of(PageId page) const;
   void adjust(Past past, int notices);
 
   std::size_t places_;
-  std::vector<Sighting> sightings_;  // Empty until the first debt. Each ousts the last there.
+  // Empty until the first debt. Each row of places is empty until it is first written, so that a
+  // client with few pages spends little. A sighting ousts the last in its place.
+  std::vector<std::vector<Sighting>> sightings_;
   std::uint32_t round_ = 1;
   std::array<int, kinds_of_past> balances_{};  // In notices.
 };
