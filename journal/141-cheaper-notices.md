@@ -33,7 +33,7 @@ Counted in the client, for each transaction, before narrow copies. Single runs a
 - **`spatial` and `keys` are near their least bytes.** By arithmetic, four fifths of what a crew writes is read by each member before it is written again.
 - **`roam` is still sent twice what it lacks,** about equally by guesses and by redo. Nothing was changed there.
 
-## Written, and landed later
+## Written, and merged later
 
 A patch had four changes. [Entry 185](185-pages-that-pass-the-cache-by.md) has their gains, and limits the third to copies that are on trial. As first written, that failed one test of the cache's policy. With all four, one run of `tangle` named 1.5 pages only to confirm them where it had named 10, and had 25 notices
 for 31, 9.8 KB for 10.5 and 1.19 messages for 1.22. The rest are estimates.

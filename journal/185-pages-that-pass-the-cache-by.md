@@ -32,7 +32,7 @@ An update can read guesses only from tracked copies (N11), so those are tracked,
 An account spends what it earns, so 2.5 copies are still tracked in vain, with 5 notices. Most are guesses, which share the fate of the page that they were followed from.
 
 **The price.** While an account is in debt, a page that will be used again is fetched two or three times before it is cached. That includes a prefetch whose only aim is to fill the cache.
-A test of an update's memory noticed this: the cache now took four rounds to fill, where the test had allowed two. From then on the heap stayed within 12 KB for twelve rounds.
+A test of an update's memory failed, and we took this for the cause. **That was a wrong guess:** it was [the table of pages lately seen](218-changed-tests-again.md#a-test-that-was-right).
 
 ## What each change gains
 

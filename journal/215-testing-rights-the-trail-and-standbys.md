@@ -44,5 +44,5 @@ Of these fixes, only those for dropping an index were tried again here.
 ## Not tried
 
 C and C#, Windows, a database from 0.4.0 and its survey, a trail of gigabytes, real loss of power, and a ninth old URL. The builds had no sanitizer. The first run of exporters, and the tests of damage, a full disk,
-paused standbys, the 40,200 reads and expiring revisions, used a build from just before compression landed.
+paused standbys, the 40,200 reads and expiring revisions, used a build from just before compression was added.
 The forgeries went through the library's engine, so they did not include malformed messages.

@@ -208,3 +208,4 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 207 [Compressing on slow links](207-compressing-on-slow-links.md)
 - 210 [Who changed what](210-who-changed-what.md)
 - 215 [Testing rights, the trail and standbys](215-testing-rights-the-trail-and-standbys.md)
+- 218 [The changed tests, read again](218-changed-tests-again.md)
