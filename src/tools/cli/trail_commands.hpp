@@ -1,4 +1,8 @@
 #pragma once
+#include <optional>
+#include <string>
+#include <vector>
+
 #include "cli/client_commands.hpp"
 
 // The commands for seeing who changed what.

@@ -1,6 +1,7 @@
 #include "core/admission/window.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace strake::core {
 
