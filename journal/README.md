@@ -190,6 +190,7 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 168 [The faster server under faults](168-the-faster-server-under-faults.md)
 - 169 [A second reading of the changed tests](169-changed-tests.md)
 - 170 [A cluster on six machines](170-a-cluster-on-six-machines.md)
+- 171 [Where the time goes, again](171-where-the-time-goes-again.md)
 - 175 [A worker borrows the log's CPU](175-the-logs-cpu-under-load.md)
 - 176 [The cost of an exchange, and why it barely moved](176-the-cost-of-an-exchange.md)
 - 180 [Posting notices during the force](180-notices-during-the-force.md)
@@ -207,5 +208,6 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 206 [The administrator's day](206-the-administrators-day.md)
 - 207 [Compressing on slow links](207-compressing-on-slow-links.md)
 - 210 [Who changed what](210-who-changed-what.md)
+- 211 [A cache in one file](211-a-cache-in-one-file.md)
 - 215 [Testing rights, the trail and standbys](215-testing-rights-the-trail-and-standbys.md)
 - 218 [The changed tests, read again](218-changed-tests-again.md)
