@@ -34,8 +34,8 @@ One run each at 0339aacf, in the optimised build, with the trail on. The floor's
 
 **`tangle` is at the edge.** In the default build, a few commits earlier, 25 s of it had a p99 of 35: most seconds were at 10 to 20, and three at 31 to 80.
 
-**The tails of `yard` and `share` are worse than in 127,** where they were 5.0 and 8.0, and than at 0ef1aca6 in the default build, where they were 4.7 and 6.8. All of the difference is in the log phase.
-These two also write the most and read the disk, so the forces may be queueing behind folding, whose [pace changed](182-planned-folding.md). It may also be that machine's disk. One run cannot tell.
+**The tails of `yard` and `share` are worse than in 127,** where they were 5.0 and 8.0, and all of the difference is in the log phase. The [new pace of folding](182-planned-folding.md) was suspected, and is not the cause.
+In three alternating pairs of 20 s in the default build, `yard`'s p99 was 14, 4.9 and 4.3 just before that change, and 5.1, 4.7 and 4.9 at 7dddc973. So slow seconds of the log come and go, and the disk is the likely cause.
 
 ## What stands in the way
 

@@ -53,6 +53,21 @@ void complete_unneeded_log(Disk& disk, const Root& root) {
   }
 }
 
+// Whatever copied the files may have left them in memory.
+void force_copied_files(Disk& disk) {
+  for (const char* folder : store_folders) {
+    if (holds_nothing(disk, folder)) continue;
+    disk.make_folder(folder);
+    for (const std::string& name : disk.list(folder)) {
+      if (name.ends_with("/lost+found")) continue;
+      // Each history leaves empty files in the trail: mere names, which the folder's flush keeps.
+      const auto file = open_existing(disk, name);
+      if (file->size() > 0 || !trail::VolumeName::parse(name)) file->force();
+    }
+    disk.force_folder(folder);
+  }
+}
+
 }  // namespace
 
 void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options,
@@ -97,18 +112,7 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
   const bool paired = is_paired(disk);
   if (!new_history) require_copied_together(disk, /*member=*/false);
   if (!were_copied_together(disk)) lengthen_page_file(disk);
-  // Whatever copied the files may have left them in memory.
-  for (const char* folder : store_folders) {
-    if (holds_nothing(disk, folder)) continue;
-    disk.make_folder(folder);
-    for (const std::string& name : disk.list(folder)) {
-      if (name.ends_with("/lost+found")) continue;
-      // Each history leaves empty files in the trail: mere names, which the folder's flush keeps.
-      const auto file = open_existing(disk, name);
-      if (file->size() > 0 || !trail::VolumeName::parse(name)) file->force();
-    }
-    disk.force_folder(folder);
-  }
+  force_copied_files(disk);
   if (!is_original(disk, found.parts_marked)) {
     complete_unneeded_log(disk, found);
     if (!new_history && !found.member) take_back_unarchived_log(disk, found);
