@@ -65,9 +65,18 @@ There is only [one send for each request](176-the-cost-of-an-exchange.md), and [
 | 772edf34 | 4 | No | 82 | Behind | The [window](190-a-window-of-updates.md), with 1.7 CPUs idle |
 | e3620095 | 4 | No | 90 | Behind | CPU: 0.95 idle, at 56 µs |
 
-With 10,000 clients at three times peak, 3562e76c did 84%. That was not run again.
+With 10,000 clients at three times peak, 3562e76c did 84%, and 0882e428 did 87%, at 78 µs.
 
 **A cluster** carried `share` for 20 s at af30de83, with a p99 of 11. It missed `spatial`, with a log phase of 7.3 ms and a convoy at its tree. Both later runs of `spatial` were disturbed.
+
+## Traffic that nothing was tuned on
+
+Two runs each at peak, at 0882e428 in the default build, with no wrong answer and a quiet host. The figures of 36d08ce0 are those of 127, from another sitting.
+
+| | Carried | Edit p99 | Server CPU | That of 36d08ce0 | Client CPU | That of 36d08ce0 |
+|---|---|---|---|---|---|---|
+| `refit` | No; no | 107; 41 | 136; 128 | 180 | 308; 282 | 349 |
+| `review` | Yes; yes | 8.1; 7.7 | 142; 138 | 208 | 329; 326 | 403 |
 
 ## Wrong guesses
 
