@@ -210,4 +210,5 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 210 [Who changed what](210-who-changed-what.md)
 - 211 [A cache in one file](211-a-cache-in-one-file.md)
 - 215 [Testing rights, the trail and standbys](215-testing-rights-the-trail-and-standbys.md)
+- 217 [The promises again](217-the-promises-again.md)
 - 218 [The changed tests, read again](218-changed-tests-again.md)
