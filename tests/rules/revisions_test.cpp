@@ -86,6 +86,31 @@ TEST_F(V2, NobodySeesOneBeforeItIsDurableAndANameIsGivenOnce) {
   EXPECT_THROW(second.get(), AlreadyExists);
 }
 
+// Now and then the core hears of a commit long after the store has indexed it.
+class SlowToPublish : public Stage {
+ protected:
+  SlowToPublish() : Stage({.longest_indexing = 200ms}) {}
+};
+
+TEST_F(SlowToPublish, V2_NoListHasARevisionOnceADropHasFoundItGone) {
+  for (int round = 0; round < 100; ++round) {
+    const Revision revision = a.db.create_revision("B");
+    const auto drop = [&](Database& db) {
+      bool dropped = true;
+      try {
+        db.drop_revision(revision);
+      } catch (const NotFound&) {
+        dropped = false;
+      }
+      EXPECT_THAT(db.revisions(), testing::IsEmpty());
+      return dropped;
+    };
+    auto first = a.start([&] { return drop(a.db); });
+    auto second = b.start([&] { return drop(b.db); });
+    EXPECT_NE(first.get(), second.get());
+  }
+}
+
 TEST_F(V2, ADropEndsItsViewsAndItsNameMeansAnotherAfterwards) {
   const Revision first = a.db.create_revision("B");
   View open = b.db.begin_view(first);

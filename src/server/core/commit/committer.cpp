@@ -203,7 +203,7 @@ Ruling Committer::admit(Transaction& transaction) {
   }
   if (transaction.revision) {
     return revisions_.rule_on(transaction, transaction.owner.peer, last_commit_ + 1,
-                              deferred_.partly_logged());
+                              publisher_.witness().commit, deferred_.partly_logged());
   }
   Admission admission = Admission::granted;
   for (const Redo& part : transaction.parts) {

@@ -63,8 +63,9 @@ Failure no_such_revision(const Revision& wanted) {
 }
 
 Ruling RevisionRules::rule_on(Transaction& transaction, const Peer& peer, CommitNumber commit,
+                              CommitNumber visible,
                               std::span<const Transaction* const> partly_logged) {
-  if (store_.newest().commit() < last_order_) return Admission::page_awaited;
+  if (visible < last_order_) return Admission::page_awaited;
   const auto& [revision, drops, expires_after] = *transaction.revision;
   const RevisionRecord record{revision, peer.account, store_.time_of_day()};
   RevisionOrder order = record;

@@ -6,7 +6,8 @@ namespace strake::core {
 [[nodiscard]] Failure no_such_revision(const Revision& wanted);
 
 // Judges commits that make or drop a revision as they enter the log, and writes their redo. It goes
-// by the store's table, so each waits until the one before has been forced.
+// by the store's table, so each waits until the one before is visible. A refusal would otherwise
+// tell of a commit that no list shows yet.
 class RevisionRules {
  public:
   explicit RevisionRules(Store& store)
@@ -15,6 +16,7 @@ class RevisionRules {
   // Call it anew at each try at the log. One that is granted has been given its redo, which the
   // store has admitted, and must enter the log as `commit`.
   [[nodiscard]] Ruling rule_on(Transaction& transaction, const Peer& peer, CommitNumber commit,
+                               CommitNumber visible,
                                std::span<const Transaction* const> partly_logged);
 
   // When to call take_expired(). Until some client has `committed`, or waits to, a server does not:
