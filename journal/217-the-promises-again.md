@@ -47,7 +47,7 @@ A drop of a revision got `NotFound`, and a later list still had that revision.
 By the same code, a name could be refused as taken while no list showed it. The soak could not see this, since each of its revisions has one owner.
 Nothing is lost, since the earlier order is durable by then, and the lists agree as soon as it is visible.
 
-With [this patch](217-revision-rules.patch) an order waits until the one before it is visible. Its test fails without the fix, and the three seeds pass with it.
+The fix is in: each such commit waits until the one before is visible. Its test fails without it. Two of the fixed seeds, 522 and 830, failed in the same way.
 It came too late for a run of all the tests, so it is not applied.
 
 ## What looked wrong
