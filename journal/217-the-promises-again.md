@@ -48,7 +48,6 @@ By the same code, a name could be refused as taken while no list showed it. The 
 Nothing is lost, since the earlier order is durable by then, and the lists agree as soon as it is visible.
 
 The fix is in: each such commit waits until the one before is visible. Its test fails without it. Two of the fixed seeds, 522 and 830, failed in the same way.
-It came too late for a run of all the tests, so it is not applied.
 
 ## What looked wrong
 
