@@ -120,7 +120,15 @@ TEST(OnAVerySlowLink, AReadBehindOtherThreadsRepliesDoesNotTimeOut) {
   const auto ids = Database::connect(server.url()).update([](Transaction& tx) {
     const FileId file = tx.create_file("parts");
     std::vector<ObjectId> made(128);
-    for (ObjectId& id : made) id = tx.create(file, bytes_of(std::string(1790, 'p')));
+    std::string part(1790, 'p');
+    std::uint64_t noise = 1;  // Compressed replies would leave the link idle.
+    for (ObjectId& id : made) {
+      for (char& letter : part) {
+        noise = (noise * 6364136223846793005U) + 1;
+        letter = static_cast<char>(noise >> 56U);
+      }
+      id = tx.create(file, bytes_of(part));
+    }
     return made;
   });
   std::array<std::future<void>, 8> others;
