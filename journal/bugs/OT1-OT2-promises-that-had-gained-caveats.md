@@ -18,3 +18,6 @@ A grace is just such a wait, so both cannot hold. The old test's demand is the e
 **Why OT1 is open.** Either each such read asks the server first, or each write calls back every cache of its page. The first ends reads from the cache, and the second is what retention exists to limit.
 
 **Why OT2 is open.** `SlowLink.AM2*` demands `Unavailable` at the fourth break of a link that is carrying the request, and the promise forbids it.
+
+**OT2's test passed for a while, and that was no fix.** The request of its watch had become smaller, so it crossed the link in 2.6 s, before the first break at 3 s: 8 runs of 8 passed.
+The test's link is now four times slower, and the test calls itself broken unless all four breaks came first.

@@ -3,8 +3,10 @@
 import time
 
 import strake
-from harness import Server, background, make_objects
+from harness import Server, background, make_objects, require
 from relay import Relay
+
+FAST = 1 << 30
 
 
 def test_a_large_watch():
@@ -12,12 +14,13 @@ def test_a_large_watch():
         for _ in range(4):
             time.sleep(3)
             relay.reset()
-        relay.rate["up"] = 1 << 30
+        relay.rate["up"] = FAST
 
     server = Server()
     parts = make_objects(server.connect(), 40_000)[::2]
     relay = Relay(server)
     db = strake.connect(relay.url, timeout=6)
-    relay.rate["up"] = 16_000
+    relay.rate["up"] = 4_000  # The request has about 40 KB.
     background(break_and_recover)
     db.watch(parts)
+    require(relay.rate["up"] == FAST, "a request that outlasts all four breaks")
