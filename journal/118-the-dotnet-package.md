@@ -59,3 +59,22 @@ start together seem each to make one. Starting only that, it failed once in 79 t
 - The tests of the interface passed under wine with 8 KiB send buffers on a link of 200 Mbit/s, so that large writes had to wait for room.
 - After the last fix, `scripts/test-windows test` passed 21 times of 21 on one CPU that three runs shared, 6 of them shaken. In the gate, with several CPUs,
   it took 72 s, and its build 43 s.
+
+## Each call, timed
+
+The slower of two runs of `scripts/test-windows speed`, on one core of a virtual Xeon that the server shares, with the database in memory. Reads are cached.
+
+| | C | C# | C# on Mono | C, wine | C#, wine |
+|---|---|---|---|---|---|
+| Read 64 bytes | 46 ns | 51 ns | 149 ns | 66 ns | 95 ns |
+| Copy out 1 MiB | 41 µs | 43 µs | 47 µs | 49 µs | 50 µs |
+| View with one read | 929 ns | 1,099 ns | 1,684 ns | 1,433 ns | 1,872 ns |
+| Look up a key | 107 ns | 128 ns | 273 ns | 145 ns | 232 ns |
+| Look up 10,000 keys, each | 174 ns | 241 ns | 286 ns | 219 ns | 311 ns |
+| Scan a file, each object | 86 ns | 91 ns | 208 ns | 186 ns | 218 ns |
+| Scan an index, each key | 151 ns | 166 ns | 271 ns | 267 ns | 339 ns |
+| Create 64 bytes | 194 ns | 197 ns | 310 ns | 269 ns | 395 ns |
+| Save 64 bytes | 92 µs | 105 µs | 97 µs | 430 µs | 555 µs |
+| Save 1 MiB | 3.2 ms | 3.4 ms | 3.2 ms | 13.2 ms | 12.9 ms |
+
+Wine adds about 300 µs to any round trip on one core, so its saves say nothing of Windows.

@@ -1,6 +1,6 @@
 # 127. Where the time goes
 
-The main job is an edit at peak: 2,000 clients, 30,000 views and 4,000 edits a second, on 20 million objects. That is a hundred and fiftieth of the brief's 3 billion, and the standard size of the benchmarks.
+The main job is an edit at peak: 2,000 clients, 30,000 views and 4,000 edits a second, on 20 million objects. That is a hundred and fiftieth of the design's 3 billion, and the standard size of the benchmarks.
 Everything ran on one virtual machine of 32 EPYC cores, with the server on 8 and the clients on 24, so there is one "machine" of each kind and the tails are those of single requests.
 
 ```sh

@@ -29,8 +29,8 @@ The first mix was a poor test: only 374 of 98,016 views were served without the 
 
 ## What looked wrong
 
-`roam` at 64 MiB fell ten seconds behind and gave up work, while at 1 GiB its edit p99 was 92 ms. That is no regression: at 64 MiB the server spent 1,096 µs on a transaction, and the round's
-first build 1,094 and 1,099. `tangle` and `yard --uniform` fell behind too, and were not compared.
+`roam` at 64 MiB fell ten seconds behind and gave up work, while at 1 GiB its edit p99 was 92 ms. That is no regression: at 64 MiB the server spent 1,096 µs on a transaction, and a build from before
+the speed work 1,094 and 1,099. `tangle` and `yard --uniform` fell behind too, and were not compared.
 
 The soak with an archive once took 33 s to be whole, after a failing disk, a paused etcd and a blocked port at once. The other soak's longest was 8 s. The cause was not found, since a run that passes keeps no logs.
 

@@ -1,6 +1,6 @@
 # An independent test of one server
 
-Before 0.3.0, a model that had written none of Strake listed what the brief and the manual promise of a single server,
+Before 0.3.0, a model that had written none of Strake listed what the requirements and the manual promise of a single server,
 recorded what clients sent and got back under faults, and checked the record with a checker of its own. Revisions,
 `revert`, the new restore, `verify` and the scrub had had no such test. Its scripts are not in this repository.
 

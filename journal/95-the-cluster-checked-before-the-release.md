@@ -42,7 +42,7 @@ These runs include no commit after c702c609, and so not the fix of TR5. The run 
 |---|---|---|
 | TR1 | A backup that resumed after a failover kept a revision that had been dropped. If its name had been given again, the restore had both, and the name led to the dropped one | Fixed |
 | TR2 | Rot in a page that only a revision kept was read around, but never mended. Replacing the other two members copied it, and the revision was lost on all three | Fixed |
-| TR3 | A standby that revisions have filled stays out after they are dropped | [Known](../README.md#known-issues) |
+| TR3 | A standby that revisions have filled stays out after they are dropped | [Known](../docs/known-issues.md) |
 | TR4 | `cluster replace` decides once whether anybody serves. If service then stops, it waits out its timeout | Known |
 | TR5 | Three client processes crashed in the link's thread, so their watches missed all later commits. In one run the clients of `yard` could not start | 9ff28e8a fixes a race in connecting that fits this |
 

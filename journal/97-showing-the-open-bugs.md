@@ -1,6 +1,6 @@
 # Showing the open bugs
 
-**Problem.** The known issues of 0.3.0 listed 15 bugs, while independent tests and readings, by models, had found about 100. The list is now in the README,
+**Problem.** The known issues of 0.3.0 listed 15 bugs, while independent tests and readings, by models, had found about 100. The list is now [in the manual](../docs/known-issues.md),
 and each bug that a model could repeat has a test in `tests/known`.
 
 Some of those tests stand in for something that is too rare or too old to wait for:
