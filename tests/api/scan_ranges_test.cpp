@@ -15,8 +15,9 @@ class ResumedScans : public DatabaseTest {
  public:
   std::vector<ObjectId> fill(std::size_t count, std::size_t size) {
     return db.update([&](Transaction& tx) {
+      Dice random(1);  // Compression must not hide what was fetched.
       std::vector<ObjectId> ids(count);
-      for (ObjectId& id : ids) id = tx.create(file, bytes_of(std::string(size, 'a')));
+      for (ObjectId& id : ids) id = tx.create(file, bytes_of(random.text(size)));
       std::ranges::sort(ids);
       return ids;
     });

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "c/fixture.hpp"
+#include "support/under_way.hpp"
 
 namespace strake::test {
 namespace {
@@ -24,7 +25,7 @@ class CCancelling : public CTest {
     server.freeze();
     const std::uint64_t before = requests();
     auto result = std::async(std::launch::async, waiting);
-    while (requests() == before) std::this_thread::yield();
+    EXPECT_TRUE(under_way(result, [&] { return requests() != before; }));
     EXPECT_OK(strake_close(handle));
     const strake_code code = result.get();
     server.thaw();
@@ -167,7 +168,7 @@ TEST_F(CCancelling, ASecondThreadInATransactionIsRefused) {
   EXPECT_OK(strake_begin_view(c_db, nullptr, &txn));
   server.freeze();
   auto first = std::async(std::launch::async, [&] { return read_bolt(txn); });
-  while (requests() == 0) std::this_thread::yield();
+  EXPECT_TRUE(under_way(first, [&] { return requests() != 0; }));
   EXPECT_FAILS(strake_release(txn), STRAKE_MISUSE, "another thread");
   EXPECT_OK(strake_close(txn));
   EXPECT_EQ(first.get(), STRAKE_CANCELLED);

@@ -50,7 +50,7 @@ constexpr auto bounds = std::to_array<Bound>({
     {"far, scan an unchanged file again", "/share_of_its_bytes", 0.01},
     {"far, look up a key", "/round_trips", 1},
     {"far, look up scattered keys", "/round_trips", 1},
-    {"far, look up scattered keys", "/bytes_received", 50'000},
+    {"far, look up scattered keys", "/bytes_received", 15'000},
     {"far, bind scattered keys", "/round_trips", 4},
 });
 // clang-format on

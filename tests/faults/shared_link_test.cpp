@@ -3,11 +3,14 @@
 #include <gmock/gmock.h>
 
 #include "faults/site.hpp"
+#include "support/dice.hpp"
+#include "support/under_way.hpp"
 
 namespace strake::faults {
 namespace {
 
-// Two threads share one connection over 50 Mbit/s, and one of them moves 21 MB.
+// Two threads share one connection over 50 Mbit/s, and one of them moves 21 MB of random bytes,
+// which do not compress.
 class OnASharedLink : public testing::Test {
  protected:
   static constexpr std::size_t bulk = 21'000'000;
@@ -18,7 +21,7 @@ class OnASharedLink : public testing::Test {
   std::uint64_t bytes_ahead_of_a_save(Move move) {
     auto moving = std::async(std::launch::async, [&] { distant.view(move); });
     const auto received = [&] { return distant.counters().bytes_received; };
-    while (received() < bulk / 10) std::this_thread::sleep_for(1ms);
+    EXPECT_TRUE(test::under_way(moving, [&] { return received() >= bulk / 10; }, 1ms));
     const std::uint64_t before = received();
     distant.update([&](Transaction& tx) { tx.write(note, bytes_of("1")); });
     const std::uint64_t ahead = received() - before;
@@ -34,8 +37,9 @@ class OnASharedLink : public testing::Test {
       [](Transaction& tx) { return tx.create(tx.create_file("notes"), bytes_of("0")); });
   FileId file = near.update([](Transaction& tx) { return tx.create_file("parts"); });
   std::vector<ObjectId> parts = near.update([&](Transaction& tx) {
+    test::Dice dice(1);
     std::vector<ObjectId> ids(bulk / 1000);
-    for (ObjectId& id : ids) id = tx.create(file, bytes_of(std::string(1000, 'p')));
+    for (ObjectId& id : ids) id = tx.create(file, bytes_of(dice.text(1000)));
     return ids;
   });
 };

@@ -6,13 +6,16 @@
 #include "faults/site.hpp"
 #include "link/dial.hpp"
 #include "protocol/handshake.hpp"
+#include "support/dice.hpp"
 #include "support/patiently.hpp"
+#include "support/under_way.hpp"
 
 namespace strake::faults {
 namespace {
 
 constexpr std::size_t link_bytes_per_second = 250'000;
-// More than the link carries within a session's lease.
+// More than the link carries within a session's lease. Bulk is random in all these tests, since
+// replies that compress would leave the link idle.
 constexpr std::size_t bulk = 12 * link_bytes_per_second;
 constexpr std::size_t part_bytes = 1000;
 
@@ -45,8 +48,9 @@ class OnASlowLink : public testing::Test {
 
   static std::vector<ObjectId> create_parts(Transaction& tx) {
     const FileId file = tx.create_file("parts");
+    test::Dice dice(1);
     std::vector<ObjectId> ids(bulk / part_bytes);
-    for (ObjectId& id : ids) id = tx.create(file, bytes_of(std::string(part_bytes, 'p')));
+    for (ObjectId& id : ids) id = tx.create(file, bytes_of(dice.text(part_bytes)));
     return ids;
   }
 
@@ -82,7 +86,7 @@ TEST_F(OnASlowLink, APrefetchKeepsItsSession) {
 }
 
 TEST_F(OnASlowLink, AReadOfALargeObjectKeepsItsSession) {
-  const ObjectId mesh = create("mesh", std::string(bulk, 'm'));
+  const ObjectId mesh = create("mesh", test::Dice(1).text(bulk));
   View view = distant.begin_view();
   EXPECT_EQ(view.read(mesh).size(), bulk);
 }
@@ -104,7 +108,7 @@ TEST(OnAVerySlowLink, R5AMessageThatOutlastsTheTimeoutIsSavedAndCostsNoClaim) {
   });
   const Claim claim = test::patiently([&] { return distant.claim(id); });
   auto save = std::async(std::launch::async, [&] {
-    distant.update([&](Transaction& tx) { tx.write(id, bytes_of(std::string(500'000, 'm'))); });
+    distant.update([&](Transaction& tx) { tx.write(id, bytes_of(test::Dice(1).text(500'000))); });
   });
   while (save.wait_for(20ms) != std::future_status::ready) ASSERT_TRUE(claim.held());
   EXPECT_NO_THROW(save.get());
@@ -120,22 +124,16 @@ TEST(OnAVerySlowLink, AReadBehindOtherThreadsRepliesDoesNotTimeOut) {
   const auto ids = Database::connect(server.url()).update([](Transaction& tx) {
     const FileId file = tx.create_file("parts");
     std::vector<ObjectId> made(128);
-    std::string part(1790, 'p');
-    std::uint64_t noise = 1;  // Compressed replies would leave the link idle.
-    for (ObjectId& id : made) {
-      for (char& letter : part) {
-        noise = (noise * 6364136223846793005U) + 1;
-        letter = static_cast<char>(noise >> 56U);
-      }
-      id = tx.create(file, bytes_of(part));
-    }
+    test::Dice dice(1);
+    for (ObjectId& id : made) id = tx.create(file, bytes_of(dice.text(1790)));
     return made;
   });
   std::array<std::future<void>, 8> others;
   for (auto& other : others) {
     other = std::async(std::launch::async, [&] { distant.begin_view().prefetch(ids); });
   }
-  while (distant.counters().bytes_received < 100'000) std::this_thread::sleep_for(1ms);
+  const auto link_is_full = [&] { return distant.counters().bytes_received >= 100'000; };
+  EXPECT_TRUE(test::under_way(others.back(), link_is_full, 1ms));
   EXPECT_NO_THROW(distant.begin_view().prefetch(std::span(ids).first(20)));
   for (auto& other : others) EXPECT_NO_THROW(other.get());
 }
@@ -184,7 +182,7 @@ TEST(OnAVerySlowLink, T1AReplyThatOutlastsTheTimeoutIsRead) {
   const Relay relay(server.port().number(), 20'000, 1000);
   Database distant = test::patiently(
       [&] { return Database::connect(relay.divert(server.url()), {.timeout = 10s}); });
-  const std::string mesh(260'000, 'm');
+  const std::string mesh = test::Dice(1).text(260'000);
   const ObjectId id = Database::connect(server.url()).update([&](Transaction& tx) {
     return tx.create(tx.create_file("parts"), bytes_of(mesh));
   });

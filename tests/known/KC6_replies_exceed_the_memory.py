@@ -1,5 +1,7 @@
 """What readers of very full pages make the server hold is within --memory."""
 
+import os
+
 import strake
 from harness import Server, background, make_objects, within
 from operating import stop_with_pages_stored
@@ -12,7 +14,7 @@ def test_many_at_once():
     parts = make_objects(db, 30_000, b"")
     with db.begin() as tx:
         for part in parts:
-            tx.write(part, bytes(2000))
+            tx.write(part, os.urandom(2000))  # Replies that compress would take less memory.
     stop_with_pages_stored(server)
     server.start()
     relay = Relay(server, server.account("guest", "read-only"), backlog=1)

@@ -1,5 +1,6 @@
 """The calls that do in one round trip what would take many."""
 
+import random
 import unittest
 
 import strake
@@ -37,8 +38,9 @@ class Following(ServerTest):
         super().setUp()
         self.chain = [self.bolt]
         with self.db.begin() as tx:
+            noise = random.Random(1)  # Compression must not hide what was fetched.
             for _ in range(100):
-                link = self.chain[0].to_bytes(8, "little") + bytes(1990)
+                link = self.chain[0].to_bytes(8, "little") + noise.randbytes(1990)
                 self.chain.insert(0, tx.create(self.file, link))
 
     def test_a_hint_brings_what_is_referred_to(self):

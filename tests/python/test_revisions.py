@@ -1,10 +1,9 @@
 """Revisions and revert, and the example that shows them."""
 
-import time
 from pathlib import Path
 
 import strake
-from server import ServerTest
+from server import ServerTest, wait_until
 
 EXAMPLE = Path(__file__).parent / "../../examples/design_freeze.py"
 
@@ -15,8 +14,7 @@ class RevisionTest(ServerTest):
             with self.assertRaises(strake.Misuse):
                 self.db.create_revision("nightly", expires_after=time_out_of_range)
         first = self.db.create_revision("nightly", expires_after=0.001)
-        while first in [listed.revision for listed in self.db.revisions()]:
-            time.sleep(0.01)
+        wait_until(lambda: first not in [listed.revision for listed in self.db.revisions()])
         self.db.drop_revision(self.db.create_revision("nightly", expires_after=3600))
 
     def test_one_is_listed_viewed_and_dropped_by_value_or_by_name(self):
