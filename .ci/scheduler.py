@@ -37,6 +37,7 @@ class Ending:
     seconds: float
     user: float
     system: float
+    stacks: str = ""  # If it ran out of time, the end of its output. Its own process comes first.
 
 
 @dataclass(eq=False)
@@ -103,6 +104,7 @@ class Run:
 
     def __init__(self, job, cpus):
         self.job, self.began, self.timed_out = job, time.monotonic(), False
+        self.stacks = ""
         # Not a pipe, which a process that outlived the job would keep open.
         self.output = tempfile.TemporaryFile("a+b", buffering=0)  # noqa: SIM115
         launcher = ["env", "--default-signal", f"--chdir={job.folder}"]
@@ -123,15 +125,16 @@ class Run:
             if seconds > self.job.timeout and not self.timed_out:
                 self.timed_out = True
                 stuck = map(str, family([self.process.pid]))
-                subprocess.run([STACKS, *stuck], stdout=self.output, check=False)
+                shown = subprocess.run([STACKS, *stuck], stdout=subprocess.PIPE, check=False)
+                self.stacks = shown.stdout.decode(errors="replace")
                 kill(family([self.process.pid]))
             return None
         self.process.returncode = os.waitstatus_to_exitcode(status)
         with self.output:
             self.output.seek(0)
-            output = self.output.read().decode(errors="replace")
+            output = self.output.read().decode(errors="replace") + self.stacks
         code = None if self.timed_out else self.process.returncode
-        return Ending(code, output, seconds, usage.ru_utime, usage.ru_stime)
+        return Ending(code, output, seconds, usage.ru_utime, usage.ru_stime, self.stacks)
 
 
 class Side:

@@ -89,6 +89,14 @@ def last_lines(text, count):
     return "\n".join(line[:300] for line in text.splitlines()[-count:])
 
 
+def gist(ending):
+    """The last lines of a failed job. Of one that hung, its last words and then its stacks."""
+    if not ending.stacks:
+        return last_lines(ending.output, 25)
+    said = last_lines(ending.output.removesuffix(ending.stacks), 10)
+    return "\n".join([said, *ending.stacks.splitlines()[:40]])
+
+
 class Gate:
     def __init__(self, scheduler, only, times):
         self.scheduler, self.only, self.times = scheduler, re.compile(only), times
@@ -197,7 +205,7 @@ class Gate:
             how = "ran out of time" if ending.code is None else f"ended with {ending.code}"
             why = f"It {how} after {ending.seconds:.0f} s, at {tally.ended:.0f} s."
             print(f"{name} {FAILED}. {why}")
-            self.failures.append((name, f"{last_lines(ending.output, 25)}\n{why}"))
+            self.failures.append((name, f"{gist(ending)}\n{why}"))
         if tally.left == 0:
             print("", *sorted(tally.notes), tally, sep="\n")
 

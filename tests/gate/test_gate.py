@@ -9,8 +9,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from scheduler import Company, Job, Scheduler
-from stages import Build, Gate, Script
+from scheduler import Company, Ending, Job, Scheduler
+from stages import Build, Gate, Script, gist
 
 CPUS = sorted(os.sched_getaffinity(0))[:2]
 SHOW_CPUS = "/usr/bin/python3 -c 'import os; print(sorted(os.sched_getaffinity(0)))'"
@@ -74,6 +74,11 @@ class Scheduling(InAFolder):
         self.scheduler.run()
         self.assertIsNone(self.endings["hung"].code)
         self.assertIn("Stacks of process", self.endings["hung"].output)
+
+    def test_the_summary_keeps_the_last_words_of_a_hung_job_and_its_own_stacks(self):
+        stacks = "Stacks of process 1\n  own\nStacks of process 2\n" + "  server\n" * 100
+        summary = gist(Ending(None, "noise\n" * 100 + "last\n" + stacks, 0, 0, 0, stacks))
+        self.assertIn("last\nStacks of process 1\n  own\n", summary)
 
 
 class Verdicts(InAFolder):
