@@ -1,6 +1,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "support/database_test.hpp"
 
 namespace strake::test {
@@ -22,7 +24,12 @@ class Fork : public DatabaseTest {
       _exit(HasFailure() ? 1 : 0);
     }
     int status = -1;
-    return waitpid(child, &status, 0) == child && status == 0;
+    if (child > 0 && !eventually([&] { return waitpid(child, &status, WNOHANG) != 0; })) {
+      ADD_FAILURE() << "the child hangs inside fork()";
+      kill(child, SIGKILL);
+      waitpid(child, nullptr, 0);
+    }
+    return status == 0;
   }
 
   void expect_unharmed() {

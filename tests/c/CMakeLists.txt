@@ -1,1 +1,1 @@
-strake_test(c_test strake_c strake_test_support)
+strake_test(c_test strake_c strake_forks strake_test_support)
