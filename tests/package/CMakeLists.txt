@@ -9,6 +9,10 @@ if(NOT STRAKE_SANITIZE)
       LABELS compiles ENVIRONMENT CXX=${CMAKE_CXX_COMPILER})
   endforeach()
   set_tests_properties(Package.FetchContent PROPERTIES PROCESSORS 4 COST 1000)
+  add_test(NAME Package.EarlierProgram
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/earlier_program ${PROJECT_BINARY_DIR})
+  set_tests_properties(Package.EarlierProgram PROPERTIES
+    LABELS compiles ENVIRONMENT CXX=${CMAKE_CXX_COMPILER})
   add_test(NAME Package.Debian
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/debian_packages ${PROJECT_BINARY_DIR})
 
