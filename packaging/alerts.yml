@@ -87,3 +87,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A check-out is over two weeks old. Run `strake check-out list`.
+
+      # One account alone is refused at half of the 3 MiB.
+      - alert: StrakeCheckOutsFilling
+        expr: strake_check_out_bytes > 0.4 * 3 * 1024^2
+        labels: {severity: warning}
+        annotations:
+          summary: New check-outs may soon be refused for lack of room. Run `strake check-out list`.

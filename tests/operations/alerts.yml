@@ -123,3 +123,12 @@ tests:
       - expr: count without (alertstate, severity) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="StrakeOldCheckOut", instance="a"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'strake_check_out_bytes{instance="a"}', values: 1300000x20}
+      - {series: 'strake_check_out_bytes{instance="b"}', values: 1200000x20}
+    promql_expr_test:
+      - expr: count without (alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="StrakeCheckOutsFilling", instance="a"}', value: 1}]
