@@ -429,7 +429,8 @@ TEST_F(FaultyArchive, BK4AListThatCannotBeRemovedFailsNoFinishedCommand) {
   }
 }
 
-TEST_F(FaultyArchive, BK4ARestoreThatItsDiskFailsDoesNotBlockTheNext) {
+TEST_F(Archive, BK4ARestoreThatItsDiskFailsDoesNotBlockTheNext) {
+  const Faults faults;  // Not the server's, which renames files of its own at any time.
   for (const bool removable : {true, false}) {
     faults.turn_on("failed-rename");
     if (!removable) faults.turn_on("no-removal");
