@@ -24,10 +24,15 @@ TEST_F(LimitedWriting, AnEditTakesNoMoreRoundTripsThanAnEngineers) {
         tx.write(deck.parts[part], bytes_of("changed"));
         tx.add(total, 0, 1);
       });
+      EXPECT_TRUE(part > first || db.counters().round_trips == 3);  // Two pages and the commit.
     }
     return db.counters().round_trips;
   };
-  EXPECT_LE(round_trips(sub_url, 0), round_trips(server.add_user("ann", "read-write"), 500));
+  // The later edits take only their commits, given a page that is retained and a lease that runs.
+  // A stall can end the lease, or leave the last writer's session there to prevent the retaining.
+  const std::string ann_url = server.add_user("ann", "read-write");
+  EXPECT_TRUE(eventually([&] { return round_trips(sub_url, 0) == 5; }));
+  EXPECT_TRUE(eventually([&] { return round_trips(ann_url, 500) == 5; }));
 }
 
 TEST_F(LimitedWriting, ItsIndexSplitsAndMerges) {
