@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import math
+import os
 import queue
 import shutil
 import socket
@@ -12,6 +13,16 @@ import time
 from harness import Server, background, prepare_machine, skip_without
 
 NEW_NETWORK = 0x40000000
+
+
+def make_bulk(db, count, size):
+    """New objects that take their full size on a link. One slow handshake turns compression on."""
+
+    def make(tx):
+        file = tx.create_file("parts")
+        return [tx.create(file, os.urandom(size)) for _ in range(count)]
+
+    return db.update(make)
 
 
 class Relay:

@@ -1,7 +1,6 @@
 """A backup outlives a reconnect, and is as strict after one as before."""
 
 import math
-import os
 import subprocess
 from pathlib import Path
 
@@ -12,12 +11,11 @@ from harness import (
     Server,
     ending,
     expect_good_end,
-    make_objects,
     replace_stored,
     within,
     write,
 )
-from relay import Relay
+from relay import Relay, make_bulk
 
 CORRUPT = 12  # An exit code.
 
@@ -35,7 +33,7 @@ def begin_backup(relay, *flags):
 
 def test_connection_reset():
     server = Server()
-    make_objects(server.connect(), 10_000, os.urandom(1800))
+    make_bulk(server.connect(), 10_000, 1800)
     relay = Relay(server)
     relay.rate["down"] = 8 * MIB
     relay.hold_after = 12 * MIB  # Of 17, so the backup cannot end before the reset.
@@ -56,7 +54,7 @@ def test_a_damaged_page_that_it_copies_again_fails_it():
 
     _, plate = db.update(make)
     made = server.status()["commit"]
-    make_objects(db, 20_000, bytes(1800))
+    make_bulk(db, 20_000, 1800)
     assert within(HANG_TIME, lambda: server.status()["store"]["checkpoint"] >= made)
     relay = Relay(server)
     relay.hold_after = 12 * MIB

@@ -14,7 +14,7 @@ from harness import (
     require,
     write,
 )
-from relay import Relay
+from relay import Relay, make_bulk
 
 INCOMPLETE = 23  # An exit code.
 
@@ -31,7 +31,7 @@ def cut_off(server, after_bytes, *arguments):
 def test_revert_in_parts():
     server = Server()
     db = server.connect(timeout=HANG_TIME)
-    first, second = make_objects(db, 2, bytes(32 * MIB))  # Each fills a part.
+    first, second = make_bulk(db, 2, 32 * MIB)  # Each fills a part.
     db.create_revision("A")
     write(db, first, b"new")
     write(db, second, b"new")
@@ -56,6 +56,6 @@ def test_revert_whose_first_part_is_not_answered():
 
 def test_putting_back_what_is_set_aside():
     server = Server()
-    make_objects(server.connect(timeout=HANG_TIME), 4000, bytes(1000))
+    make_bulk(server.connect(timeout=HANG_TIME), 4000, 1000)
     code, output = cut_off(server, MIB, "lost", "--put-back")  # It reads all, for unlisted chunks.
     assert code == INCOMPLETE, output
