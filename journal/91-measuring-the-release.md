@@ -3,7 +3,7 @@
 **The problem.** The page on performance mixed a dozen commits. It was to measure one, three times for each case.
 
 **What was run.** Far less. 9ff28e8a had nine minutes of runs: `yard` three times, and the other five profiles, `storm`, far clients and two loads without checks once each.
-[The page](../docs/performance.md) has all of them. Time ran out during the run at three times peak, before the cluster, the archive and the rest. No version took turns with another.
+[The page](../docs/performance.md) has all of them. The measurements stopped during the run at three times peak, before the cluster, the archive and the rest. No version took turns with another.
 Link-time optimisation was to be tried too, and was not.
 
 - **`keys` collapsed:** 32.5% done at 646 µs of server CPU a transaction, with 325,368 failed or unfinished. fafe0c3 did all of it at 186-196 µs, below.
