@@ -5,6 +5,8 @@ install(FILES strake.toml DESTINATION /etc/strake COMPONENT service EXCLUDE_FROM
 install(FILES strake.service DESTINATION /lib/systemd/system COMPONENT service EXCLUDE_FROM_ALL)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/strake
         COMPONENT server)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/strake
+        COMPONENT server)
 install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/strake COMPONENT server)
 
 set(here ${CMAKE_CURRENT_SOURCE_DIR}/debian)
