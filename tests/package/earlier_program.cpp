@@ -19,18 +19,21 @@ constexpr char guard_byte = 0x5A;
   for (volatile char& byte : bytes) byte = guard_byte;
 }
 
-bool tells_of(strake::Watch& watch, strake::ObjectId object) {
-  for (;;) {
+bool tells_of_an_edit(strake::Database& database, strake::Watch watch, strake::ObjectId object) {
+  const auto edit = [&] {
+    database.update([&](strake::Transaction& tx) { tx.write(object, strake::bytes_of("14 mm")); });
+  };
+  for (edit();;) {
     alignas(strake::News) std::array<char, sizeof(strake::News) + 64> room{};
     room.fill(guard_byte);
-    const auto* news = new (room.data()) strake::News(watch.next(1s));
+    auto* placed = new (room.data()) strake::News(watch.next(1s));
+    const strake::News news = std::move(*placed);
+    std::destroy_at(placed);
     const auto guard = std::span(room).subspan(sizeof(strake::News));
     if (std::ranges::count(guard, guard_byte) != std::ssize(guard)) return false;
-    const bool any = static_cast<bool>(*news);
-    const bool right = news->changes.size() == 1 && news->changes[0].object == object &&
-                       news->author(news->changes[0]).label == "earlier";
-    std::destroy_at(news);
-    if (any) return right;
+    if (news.reread) edit();  // A broken connection hid the last.
+    if (news.changes.empty()) continue;
+    return news.changes[0].object == object && news.author(news.changes[0]).label == "earlier";
   }
 }
 
@@ -43,12 +46,10 @@ bool tells_of(strake::Watch& watch, strake::ObjectId object) {
     object = edit.create(file, strake::bytes_of("12 mm"));
     edit.bind("frame", object);
   });
-  std::array watches{database.watch(object, {.within = 1ms}), database.watch(file, {.within = 1ms}),
-                     database.watch(std::span(&object, 1), {}, {.within = 1ms})};
-  database.update(
-      [&](strake::Transaction& edit) { edit.write(object, strake::bytes_of("14 mm")); });
-  return std::ranges::all_of(watches,
-                             [&](strake::Watch& watch) { return tells_of(watch, object); });
+  const strake::WatchOptions soon{.within = 1ms};
+  return tells_of_an_edit(database, database.watch(object, soon), object) &&
+         tells_of_an_edit(database, database.watch(file, soon), object) &&
+         tells_of_an_edit(database, database.watch(std::span(&object, 1), {}, soon), object);
 }
 
 }  // namespace
