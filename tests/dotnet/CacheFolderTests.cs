@@ -4,7 +4,13 @@ internal sealed class CacheFolderTests : Fixture
     {
         db.Update(tx =>
         {
-            for (int i = 0; i < 1000; i++) tx.Create(file, Noise(1000 + i % 7));
+            var random = new Random(1); // Objects that repeat would come compressed after a slow handshake.
+            for (int i = 0; i < 1000; i++)
+            {
+                var bytes = new byte[1000 + i % 7];
+                random.NextBytes(bytes);
+                tx.Create(file, bytes);
+            }
         });
         string folder = Path.Combine(Path.GetTempPath(), $"größe-{Guid.NewGuid():N}");
         long StartTool(string expected)
