@@ -124,6 +124,25 @@ TEST_F(LimitedReading, OnceUngrantReturnsItsCacheAnswersNoMore) {
   }
 }
 
+// With no commit in between, its old copies are of the very state that its next views read.
+TEST_F(LimitedReading, AfterUngrantAViewThatHasBegunGetsNoOldCopy) {
+  const ObjectId hidden = secret.parts[0];
+  const std::array<std::function<void(View&)>, 2> openings{
+      [&](View& view) { view.prefetch(std::array{hidden}, Follow{.depth = 1}); },
+      [&](View& view) { EXPECT_EQ(text_of(view.read(deck.parts[0])), deck.text(100)); }};
+  for (const auto& open : openings) {
+    must({"grant", "sub", "read", "secret"});
+    EXPECT_EQ(read(sub, hidden), secret.text(100));
+    must({"ungrant", "sub", "read", "secret"});
+    expect_denied(
+        [&](View& view) {
+          open(view);
+          std::ignore = view.read(hidden);
+        },
+        "\"secret\"");
+  }
+}
+
 TEST_F(Yard, TheStatusCountsAReadThatIsDenied) {
   EXPECT_THROW(std::ignore = read(sub, secret.parts[0]), Denied);
   EXPECT_THAT(ask({"status"}), prints(HasSubstr("1 denied")));

@@ -270,6 +270,10 @@ void PageCache::untrack_all(CommitNumber horizon) {
   advance_generation();
 }
 
+void PageCache::distrust_all() {
+  for (auto& [page, copy] : copies_) copy.stored = true;
+}
+
 std::optional<PageId> PageCache::take_unconfirmed() {
   while (!unconfirmed_.empty()) {
     const PageId page = unconfirmed_.back();

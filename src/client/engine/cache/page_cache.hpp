@@ -98,6 +98,8 @@ class PageCache {
 
   // The session has ended, so the server tracks nothing any more.
   void untrack_all(CommitNumber horizon);
+  // After that, if the account may have lost a right: all copies count as stored.
+  void distrust_all();
   // One of the copies that were current then or were released, for the server to confirm.
   [[nodiscard]] std::optional<PageId> take_unconfirmed();
   void clear();

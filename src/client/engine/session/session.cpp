@@ -80,6 +80,7 @@ Session::Session(PageCache& cache, const Welcome& welcome, Time greeted)
 void Session::end(const Failure& why) {
   fail_all(why);
   cache_.untrack_all(horizon_);
+  if (limited_tag_) cache_.distrust_all();  // Taking a right away ends the session.
 }
 
 void Session::fail_all(const Failure& why) {
