@@ -266,6 +266,9 @@ class Work {
   void learn_habits(const Call& commit) STRAKE_REQUIRES(client_mutex);
   void foresee(Lock& lock, Call& commit) STRAKE_REQUIRES(client_mutex);
   void send_parts(Lock& lock, std::span<const Redo> parts) STRAKE_REQUIRES(client_mutex);
+  // Takes out the owner orders that one frame cannot hold, and commits them by themselves.
+  void send_excess_orders(std::span<Redo> parts);
+  void commit_orders(std::span<const OwnerOrder> orders);
 
   // An object as it is with the transaction's adds.
   struct Sum {

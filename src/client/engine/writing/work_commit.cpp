@@ -166,6 +166,7 @@ CommitNumber Work::commit(std::optional<ClaimedObjects::Moment> began) {
   ran_to_end_ = true;
   lock_presumed_ids();
   std::vector<Redo> parts = writes_.redo();
+  if (parts.size() > 1) send_excess_orders(parts);
   Lock lock = participant_.lock();
   participant_.raise_failure();
   rely_on_check_outs(lock, parts);

@@ -131,12 +131,7 @@ bool WriteSet::set(PageId page, Write write, const std::optional<Object>& commit
   if (earlier == &absent) earlier = nullptr;
   const std::size_t total =
       redo_bytes_ + logged_size(write) - (earlier != nullptr ? logged_size(*earlier) : 0);
-  if (page != owner_orders) {
-    check_limit(total);
-  } else if (order_count() == limits::owner_orders) {
-    throw LimitExceeded(fmt::format(
-        "a transaction may outgrow its pages with {} objects; split it up", limits::owner_orders));
-  }
+  if (page != owner_orders) check_limit(total);
   tell_baselines(object_id(page, write.serial), earlier);
   auto& [entries, growth, is_private, cleared, emptied] = pages_[page];
   undo_.push_back(
