@@ -56,6 +56,22 @@ TEST_F(SilentHolder, CostsTheStuckUpdateOneRerunAndLaterWritersNothing) {
   EXPECT_EQ(truth(p), "22");
 }
 
+TEST_F(SilentHolder, CostsACommitByHandOneConflict) {
+  const auto copy_q = [this] {
+    Transaction txn = b.db.begin();
+    set(txn, p, get(txn, q));
+    return txn;
+  };
+  Transaction first = copy_q();
+  const TransactionId id = first.id();
+  auto stuck = b.start_commit(first);
+  c.write({q}, "1");
+  EXPECT_TRUE(stuck.conflicts());
+  EXPECT_EQ(b.db.outcome(id).outcome, Outcome::aborted);
+  EXPECT_LT(timed([&] { copy_q().commit(); }), moment);
+  EXPECT_EQ(truth(p), "1");
+}
+
 TEST_F(SilentHolder, CostsNoRerunIfNobodyElseNeedsItsLocks) {
   auto stuck = start_stuck_update();
   EXPECT_EQ(c.db.update([&](Transaction& txn) { return get(txn, r); }), "0");
@@ -75,6 +91,22 @@ TEST_F(SilentHolder, DelaysNobodyThroughACommitThatQueuesBehindTheStuckOne) {
   stuck.get();
   second.get();
   EXPECT_EQ(truth(p), "1");
+}
+
+class DistantHolder : public Stage {};
+
+TEST_F(DistantHolder, IsNotTakenForASilentOne) {
+  Workstation& station = world.add_workstation("far");
+  station.route.least_delay = station.route.most_delay = settings.first_patience;
+  Database far = world.connect(station, {.cache_bytes = limits::mib, .timeout = 60s});
+  for (int i = 0; i < 4; ++i) far.view([&](View& view) { return get(view, p); });
+  Transaction txn = b.db.begin();
+  set(txn, p, get(txn, q));
+  auto commit = b.start_commit(txn);
+  auto writer = c.start_write(q, "1");
+  EXPECT_FALSE(commit.done_within(settings.first_patience));
+  EXPECT_FALSE(commit.conflicts());
+  writer.get();
 }
 
 }  // namespace

@@ -28,9 +28,14 @@ bool Callbacks::call(Session& holder, PageId page, const PageRedo* redo, bool at
     deadlines_.emplace(recall->lease_end, holder.id);
   }
   holder.callbacks.push_back({page, recall->sent_in, recall->lease_end, now});
-  if (Called& called = pages_[page]; called.unanswered++ == 0) {
+  Called& called = pages_[page];
+  if (called.unanswered++ == 0) {
     called.progressed = now;
     copies_.prolong_contest(page);
+  }
+  if (holder.round_trip >= settings_.far) {  // Or not known yet.
+    const Duration travel = std::min(holder.round_trip, holder.mailbox().summary().round_trip);
+    if (travel >= settings_.far) called.progressed = std::max(called.progressed, now + travel);
   }
   ++sent_;
   if (at_once) {
@@ -106,7 +111,7 @@ void Callbacks::settle_oldest(Session& session, Time now) {
   session.callbacks.pop_front();
   Called& called = pages_.at(page);
   called.last_to_answer = session.id;
-  called.progressed = now;
+  called.progressed = std::max(called.progressed, now);
   if (--called.unanswered > 0) return;
   woken_.insert(woken_.end(), called.waiters.begin(), called.waiters.end());
   called.waiters.clear();

@@ -62,7 +62,7 @@ class Callbacks {
   struct Called {
     std::size_t unanswered = 0;
     SessionId last_to_answer = 0;
-    Time progressed;  // The latest answer, or else the first callback.
+    Time progressed;  // The first callback, the latest answer, or when a far one is due.
     std::vector<std::uint64_t> waiters;
     std::vector<std::function<void()>> actions;
   };
