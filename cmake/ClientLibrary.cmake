@@ -1,7 +1,6 @@
 # Strake::client: the library that users link. It is shared, so that they need none of its
 # dependencies' headers or flags. Strake's own programs and tests link its static parts instead.
 add_library(strake_shared SHARED
-  ${PROJECT_SOURCE_DIR}/src/client/api/earlier/calls.cpp
   $<TARGET_OBJECTS:strake_api>
   $<TARGET_OBJECTS:strake_c>
   $<TARGET_OBJECTS:strake_api_core>
@@ -12,7 +11,6 @@ target_include_directories(strake_shared PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_libraries(strake_shared PRIVATE strake_api)
-target_compile_options(strake_shared PRIVATE -fno-lto)
 # It is never unloaded, because its threads never end.
 target_link_options(strake_shared PRIVATE
   LINKER:--version-script=${CMAKE_CURRENT_LIST_DIR}/exports.map
@@ -22,10 +20,9 @@ set_target_properties(strake_shared PROPERTIES
   EXPORT_NAME client
   LINKER_LANGUAGE CXX
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
-  LINK_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/exports.map
   VERSION ${PROJECT_VERSION}
-  # The oldest release whose programs run on this library without being linked again.
-  SOVERSION 0.3)
+  # The oldest release whose programs run on this library without being built again.
+  SOVERSION 0.5)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Strake)
 install(TARGETS strake_shared EXPORT Strake LIBRARY COMPONENT runtime NAMELINK_COMPONENT client)

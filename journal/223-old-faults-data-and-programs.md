@@ -1,7 +1,7 @@
 # 223. Old faults, old data and old programs, checked before the release
 
 A model that wrote none of the release ran three things on 69f236e7: the scripts of earlier faults, data that earlier releases had made, and programs that were built for 0.4.0.
-**Nothing was lost, and no answer was wrong. C++ programs of 0.4.0 crashed on the new library,** which is fixed. The machine was busy with other work, at a load average of 50 to 150.
+**Nothing was lost, and no answer was wrong. C++ programs of 0.4.0 crashed on the new library,** which now has a new soname, so they must be rebuilt. The machine was busy with other work, at a load average of 50 to 150.
 
 ## The scripts of earlier faults
 
@@ -96,10 +96,11 @@ and its clusters hold two objects and no archive. The runs above cover those gap
 The examples of 0.4.0 in C++ and C built unchanged against the installed library, with no warning. They passed that release's tests, as did its three in Python and its one in C# under Mono.
 
 **A wrong conclusion.** Its binaries of `assembly-editor` and `stock` also passed on the new `libstrake.so`, and that was luck. The headers' diff showed that `Options`, `WatchOptions` and `News` had grown.
-A program of 20 lines that connects and watches crashed in three of four runs, and hung in the fourth. [Entry 224](224-installing-the-release.md) found the same, and has the fix.
+A program of 20 lines that connects and watches crashed in three of four runs, and hung in the fourth. [Entry 224](224-installing-the-release.md) found the same, and first mended it with symbol versions.
 
 That fix left one case. The library exported the inline `~Options`, so a shared object of 0.4.0 that was loaded after it destroyed a member that it did not have.
-The library now hides that symbol, and `Package.EarlierProgram` loads the library first. It crashed in three of three runs without the change. It and the short program pass with it, also on a library that was built with link-time optimisation.
+5245a3e4 hid that symbol, and had the test load the library first. It crashed in three of three runs without the change. It and the short program passed with it, also on a library that was built with link-time optimisation.
+Both fixes were then reverted for the new soname, as entry 224 explains.
 
 The Python tests of 0.4.0 ran against the new package, and 104 of 106 passed. Both failures compare the new library with a list of the old calls:
 

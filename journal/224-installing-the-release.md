@@ -14,7 +14,7 @@ of Debian 12, with `sudo` and a user who is not root. The one that compiled also
 | `FetchContent` and pkg-config | Their tests, which build outside the checkout, passed |
 | `scripts/pack-dotnet`, then `dotnet add package` from a folder | The manual's example ran on .NET 8 for Linux, and on .NET 10 under wine |
 
-CMake, the three packages, Python's module and metadata, NuGet and `strake --version` all say 0.5.0. The soname stays `libstrake.so.0.3`.
+CMake, the three packages, Python's module and metadata, NuGet and `strake --version` all say 0.5.0. The soname is `libstrake.so.0.5`, and its package `libstrake0.5`.
 
 ## C++ programs of 0.4.0 crashed
 
@@ -24,12 +24,15 @@ safe: they carry their size, or come by pointer.
 
 | Option | |
 |---|---|
-| Raise the soname to 0.5 | One line. But the protocol has changed too, so every C and C++ program would get `Denied` until it was linked again |
-| An ABI tag on the new calls, and the old calls beside them | Works, but changes headers that most of the tree includes, and that users compile |
-| **Symbol versions** | Chosen. The five calls keep their old form under `STRAKE_0.3`, which a program that names no version gets. Only the shared library changes |
+| An ABI tag on the new calls, and the old calls beside them | Not built. It changes headers that most of the tree includes |
+| Symbol versions | Built in 1e41ace8, 5245a3e4 and 8d31553d, and then reverted. Five calls kept their old form under `STRAKE_0.3`, which a program that names no version gets |
+| **Raise the soname to 0.5** | Chosen. An old binary never loads the new library. It keeps its own, and gets a `Denied` that says to rebuild. Its source needs no change |
 
-The first fix was not whole. A second check, with real binaries of 0.4.0, found that an old plug-in that was loaded after the library used the library's weak `~Options`. That is no longer exported.
-`Package.EarlierProgram` builds on 0.4.0's headers, and crashes without the fix. It passed 100 shaken rounds. The first fix also passed with a library built with link-time optimisation.
+Symbol versions worked: a test on 0.4.0's headers passed 100 shaken rounds, and a binary of 0.4.0 ran its edit on the new packages. But their first form was not whole.
+A second check found that an old plug-in that was loaded after the library used the library's weak `~Options`, and any inline function of a grown type could do the same.
+They were also code that served only old programs, which the project does not keep. The cost of the soname is that C programs, which were safe, must be linked again too.
+
+`tests/package/sizes.cpp` now pins the public types' sizes beside the soname, so one cannot grow unnoticed. It does not see a change that keeps the size.
 
 ## Smaller finds
 

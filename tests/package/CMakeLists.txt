@@ -9,14 +9,12 @@ if(NOT STRAKE_SANITIZE)
       LABELS compiles ENVIRONMENT CXX=${CMAKE_CXX_COMPILER})
   endforeach()
   set_tests_properties(Package.FetchContent PROPERTIES PROCESSORS 4 COST 1000)
-  add_test(NAME Package.EarlierProgram
-    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/earlier_program ${PROJECT_BINARY_DIR})
-  set_tests_properties(Package.EarlierProgram PROPERTIES
-    LABELS compiles ENVIRONMENT CXX=${CMAKE_CXX_COMPILER})
   add_test(NAME Package.Debian
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/debian_packages ${PROJECT_BINARY_DIR})
 
   # Also built here, so that it is linted.
-  add_executable(package_consumer consumer/main.cpp)
+  add_executable(package_consumer consumer/main.cpp sizes.cpp)
+  target_compile_definitions(package_consumer PRIVATE
+    STRAKE_SOVERSION="$<TARGET_PROPERTY:strake_shared,SOVERSION>")
   target_link_libraries(package_consumer PRIVATE Strake::client)
 endif()

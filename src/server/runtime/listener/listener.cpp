@@ -49,7 +49,7 @@ struct Refusal : std::runtime_error {
                             version, protocol::version,
                             version < protocol::version
                                 ? "upgrade the client library. If it is linked statically, or "
-                                  "older than 0.3.0, rebuild the program"
+                                  "older than 0.5.0, rebuild the program"
                                 : "upgrade the server"));
 }
 
