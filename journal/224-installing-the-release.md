@@ -9,12 +9,13 @@ of Debian 12, with `sudo` and a user who is not root. The one that compiled also
 | The README's commands and its C++ program, installed in `/usr/local` and in a prefix | The edit ran |
 | `pip install git+file://...` into a new venv | 5 CPU-minutes. The manual's example ran |
 | The three packages, in a second fresh root with no compiler | `apt` found every library from `Depends`, Zstandard and GnuTLS too. The unit's command served an edit as the user `strake` |
-| Those over 0.4.0's, with an archive and an edited `strake.toml` | The data and the URL carried over, with no problem. A C++ binary of 0.4.0 ran its edit |
+| Those over 0.4.0's, with an archive and an edited `strake.toml` | The data and the URL carried over, with no problem. A C++ binary of 0.4.0 got `Denied`, and ran its edit once rebuilt |
 | The unit | `systemd-analyze verify` is silent. Under `strace`, a server made 75 kinds of system call and a cluster with its commands 110, all of which its filter allows |
 | `FetchContent` and pkg-config | Their tests, which build outside the checkout, passed |
 | `scripts/pack-dotnet`, then `dotnet add package` from a folder | The manual's example ran on .NET 8 for Linux, and on .NET 10 under wine |
 
 CMake, the three packages, Python's module and metadata, NuGet and `strake --version` all say 0.5.0. The soname is `libstrake.so.0.5`, and its package `libstrake0.5`.
+The two rows on packages were run again after the soname changed, and the rows on the demo, the README, pip, `FetchContent` and .NET were not.
 
 ## C++ programs of 0.4.0 crashed
 
