@@ -6,6 +6,17 @@
 
 namespace strake::test {
 
+// A group that begins at this block of the log.
+inline storage::GroupBytes group_of(const std::vector<storage::LogRecord>& records,
+                                    std::uint64_t block, std::uint64_t epoch = 0) {
+  const storage::GroupHeader header{
+      .epoch = epoch, .begin = {block * block_size}, .size = encoded_size(records)};
+  std::vector<std::byte> bytes(storage::group_header + header.size);
+  encode_into(bytes.data() + storage::frame_header, header);
+  encode_into(bytes.data() + storage::group_header, records);
+  return {Buffer::copy(bytes)};
+}
+
 // One group, with the commit that follows `after`. That writes `size` bytes.
 inline LogExcerpt excerpt_after(CommitNumber after, std::size_t size = 0, std::uint64_t epoch = 0) {
   RedoBuilder redo;
@@ -14,14 +25,8 @@ inline LogExcerpt excerpt_after(CommitNumber after, std::size_t size = 0, std::u
     redo.put(object_id(page, 0), Kind::plain, bytes_of(some));
     size -= some.size();
   }
-  const std::vector<storage::LogRecord> records{
-      storage::CommitRecord{{}, after + 1, redo.finish()}};
-  const storage::GroupHeader header{
-      .epoch = epoch, .begin = {after * block_size}, .size = encoded_size(records)};
-  std::vector<std::byte> bytes(storage::group_header + header.size);
-  encode_into(bytes.data() + storage::frame_header, header);
-  encode_into(bytes.data() + storage::group_header, records);
-  return {after, {{{Buffer::copy(bytes)}, after + 1}}};
+  const storage::CommitRecord commit{{}, after + 1, redo.finish()};
+  return {after, {{group_of({commit}, after, epoch), after + 1}}};
 }
 
 }  // namespace strake::test

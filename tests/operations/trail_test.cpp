@@ -1,5 +1,9 @@
 // The trail as programs and administrators meet it.
+#include "archive/writer.hpp"
+#include "backup/archive_reader.hpp"
+#include "operations/excerpts.hpp"
 #include "operations/fixture.hpp"
+#include "store/trail/describe.hpp"
 
 namespace strake::test {
 namespace {
@@ -151,6 +155,43 @@ TEST_F(KeptTrail, LastsThroughBackupsAndRestoresWhichRefuseWhatTheyLeaveOut) {
   EXPECT_THAT(labels_in_history(restored), ElementsAre("backed up", "first"));
   EXPECT_NO_THROW(std::ignore = restored.commits(saved));
   EXPECT_THROW(std::ignore = restored.commits(original.back().position), HistoryDiscarded);
+}
+
+// A restore describes each change by the first record of it that the archive gives.
+TEST(ArchivedTrail, HasTheChangesToAccountsThatWereWaitingWhenAFileBegan) {
+  const std::vector<AccountRecord> changes{
+      {.revision = 2, .epoch = 100, .after = 1, .change = AccountAdded{"ann"}},
+      {.revision = 3, .epoch = 100, .after = 1, .change = AccountRevoked{"ann"}}};
+  LogExcerpt waiting{.after = 1, .account_records = changes};
+  for (const AccountRecord& change : changes) {
+    const auto group = group_of({storage::SharedAccountRecord(change)}, change.revision);
+    waiting.groups.push_back({group, /*through=*/1, change.revision});
+  }
+  for (const bool takes_over : {false, true}) {
+    const ArchiveSource source{
+        .history = 7, .epochs = {{100, 0}}, .accounts = Accounts{.revision = 1, .epoch = 100}};
+    const TempFolder folder;
+    const Directory directory = Directory(folder.path()).make_child(history_folder_name(7));
+    std::optional<ArchiveWriter> writer(std::in_place, directory, source, /*file_bytes=*/1 << 30);
+    writer->append(excerpt_after(0));
+    if (takes_over) {
+      writer.emplace(directory, source, /*file_bytes=*/1 << 30, ArchiveWriter::Succeeding{});
+    } else {
+      ASSERT_TRUE(writer->begin_afresh(waiting));
+    }
+    writer->append(waiting);
+    ASSERT_EQ(archived_files(directory).size(), 2);
+
+    std::vector<std::string> events;
+    const auto describe = [&](const ArchiveRecord& record) {
+      const auto* change = std::get_if<AccountRecord>(&record);
+      if (change != nullptr && change->revision > 1)
+        events.push_back(trail::note_of(*change).event);
+      return true;
+    };
+    backup::ArchiveReader::open(folder.path(), 7)->read({}, describe, [](auto, auto) {});
+    EXPECT_THAT(events, ElementsAre("the account ann is added", "the account ann is revoked"));
+  }
 }
 
 TEST_F(KeptTrail, ADamagedOneIsReportedAndStillBackedUp) {

@@ -45,15 +45,26 @@ SlotFile open_end(const Directory& folder, bool for_backup) {
   return {folder, archive_end_name, initial};
 }
 
+// Changes that follow `commit` itself are taken only as far as `revision`.
+std::optional<Accounts> accounts_at(CommitNumber commit, std::uint64_t revision,
+                                    std::optional<Accounts> accounts, const LogExcerpt& excerpt) {
+  for (const AccountRecord& record : excerpt.account_records) {
+    if (std::pair(record.after, record.revision) > std::pair(commit, revision) ||
+        record.revision <= mark_of(accounts).revision) {
+      continue;
+    }
+    apply_record(accounts ? *accounts : accounts.emplace(), record);
+  }
+  return accounts;
+}
+
+constexpr std::uint64_t any_revision = std::numeric_limits<std::uint64_t>::max();
+
 }  // namespace
 
 std::optional<Accounts> accounts_after(CommitNumber commit, std::optional<Accounts> accounts,
                                        const LogExcerpt& excerpt) {
-  for (const AccountRecord& record : excerpt.account_records) {
-    if (record.after > commit || record.revision <= mark_of(accounts).revision) continue;
-    apply_record(accounts ? *accounts : accounts.emplace(), record);
-  }
-  return accounts;
+  return accounts_at(commit, any_revision, std::move(accounts), excerpt);
 }
 
 ArchiveWriter::ArchiveWriter(Directory folder, const ArchiveSource& source,
@@ -526,13 +537,17 @@ void ArchiveWriter::begin_file(CommitNumber start, const LogExcerpt& excerpt) {
     if (blank) folder_.remove(archive_file_name(*blank));  // Its name would promise a commit.
     file_.emplace(folder_, name, archive_kind);
   }
+  // Changes that the archive has yet to get follow in their groups. In the whole set they could not
+  // be told apart, so a restored trail would lack them.
+  const bool carries_on = start == through_ && accounts_.revision > 0 && source_.accounts;
+  const auto accounts =
+      accounts_at(start, carries_on ? accounts_.revision : any_revision, source_.accounts, excerpt);
   through_ = file_start_ = start;
   file_after_ = after;
   next_file_ = after + 1;
   epoch_ = header.after.epoch;
   add(header);
   add_extents();
-  const auto accounts = accounts_after(start, source_.accounts, excerpt);
   if (accounts) add_accounts(as_record(*accounts));
   force_file();
   note_end();
