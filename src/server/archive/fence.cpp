@@ -38,8 +38,8 @@ CommitNumber noted_file(const Directory& folder) {
   }
 }
 
-// The end is read first, so that the copies have all that it speaks of. It is replaced last, so
-// that its lock still tells of the writer if this is cut short.
+// The end is replaced first, so that the copies have all that it speaks of at every step. A writer
+// that woke in between could otherwise note there what it wrote to files that have been replaced.
 void evict_writer(const Directory& claimed, bool for_backup) {
   const auto with = [&](const std::string& name, const auto& step) {
     try {
@@ -54,12 +54,12 @@ void evict_writer(const Directory& claimed, bool for_backup) {
   std::optional<std::string> end;
   with(archive_end_name,
        [&](const std::string& name) { end = PrivateFile(claimed, name, O_RDONLY).read(); });
+  if (end) replace_file(claimed, archive_end_name, *end);
   with(archive_tail_name, copy);
   const std::vector<CommitNumber> files = archived_files(claimed);
   for (const CommitNumber file : files | std::views::reverse | std::views::take(2)) {
     if (file >= noted) with(archive_file_name(file), copy);
   }
-  if (end) replace_file(claimed, archive_end_name, *end);
 }
 
 }  // namespace

@@ -138,6 +138,36 @@ TEST(ArchiveReigns, NorDoesOneWhoseSuccessorBeginsAfterAGap) {
   EXPECT_TRUE(archive.contents() == left);
 }
 
+// The successor may die at any step, so each must leave an archive that restores.
+TEST(ArchiveReigns, OneThatWakesDuringATakeoverLeavesAnArchiveThatRestores) {
+  const std::array<std::function<void(Reigning&)>, 2> deeds{
+      [](Reigning& woken) { woken.commit(); },
+      [](Reigning& woken) { std::ignore = woken.writer->begin_afresh({woken.through}); }};
+  for (const Term term : {Term{1, 2}, Term{2, 2}}) {
+    for (const auto& deed : deeds) {
+      for (int step = 1, steps = step; steps >= step - 1 && !HasFailure(); ++step) {
+        SCOPED_TRACE(testing::Message() << "founding " << term.founding << ", step " << step);
+        SharedArchive archive(1);
+        Reigning first(archive.folder, {{100}}, /*file_bytes=*/1 << 30);
+        first.commit();
+        steps = 0;
+        archive.frail.before = [&](const SimDisk::Operation& /*operation*/) {
+          try {
+            if (++steps == step) deed(first);
+          } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): it has been shut out.
+          }
+          EXPECT_NO_THROW(EXPECT_GE(archive.restorable(), 1));
+          return false;
+        };
+        const ArchiveSource source{shared_history, {{100}, {101, 2}}, {Extent{}}};
+        std::optional<ArchiveWriter> successor;
+        ArchiveFence(term).claim(successor, archive.folder, source, /*file_bytes=*/1 << 30);
+        archive.frail.before = nullptr;
+      }
+    }
+  }
+}
+
 TEST(ArchiveReigns, OnlyTheTailOfOneThatHasLeftIsKept) {
   for (const bool leaves : {false, true}) {
     const SharedArchive archive(1);
