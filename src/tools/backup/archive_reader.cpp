@@ -387,7 +387,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
       needs_end |= records.end().offset > 0 && records.format() != first_record_format;
       if (!read_file(*reader, reached, runs, revision, visit, rest_is_elsewhere)) return;
     } catch (const Damage& damage) {
-      if (is_torn(files.subspan(i), reader, damage)) continue;
+      if (is_torn(files.subspan(i), reader, reached.number, damage)) continue;
       if (!rest_is_elsewhere()) throw;
     }
   }
@@ -448,6 +448,16 @@ bool ArchiveReader::was_passed_blank(std::span<const CommitNumber> files,
   try {
     return ArchiveFileReader(folder_, history_, files[0]).records().format() != first_record_format;
   } catch (const Damage& damage) {
+    // A power cut may leave anything of a header that was never forced. The end never named such
+    // a file, so the next header is after every commit that it could have.
+    for (const CommitNumber file : files.subspan(1)) {
+      const auto later = header(file);
+      if (!later) continue;
+      const bool guessed =
+          later->previous && later->previous->size == ArchiveHeader::Previous::unchecked;
+      if (guessed && later->after.number == reached) return true;
+      break;
+    }
     return ends_unwritten(PrivateFile(folder_, archive_file_name(files[0]), O_RDONLY),
                           damage.frame().offset);
   }
@@ -494,10 +504,11 @@ bool ArchiveReader::is_torn_write(CommitNumber file, std::uint64_t offset) const
 // The damage is in the first of the files. A writer that passed it unread could not cut off what
 // was torn, but began the next after the last commit that had been forced.
 bool ArchiveReader::is_torn(std::span<const CommitNumber> files,
-                            const std::optional<ArchiveFileReader>& reader,
+                            const std::optional<ArchiveFileReader>& reader, CommitNumber reached,
                             const Damage& damage) const {
   if (is_torn_write(files.front(), damage.frame().offset)) return true;
-  if (!reader || files.size() < 2) return false;
+  if (!reader) return was_passed_blank(files, reached);
+  if (files.size() < 2) return false;
   const auto next = header(files[1]);
   return next && next->previous && next->previous->after == files.front() &&
          !next->previous->was_read() && reader->through().number >= next->after.number;

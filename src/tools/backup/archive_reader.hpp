@@ -74,7 +74,7 @@ class ArchiveReader {
   [[nodiscard]] SpareFrames tail_of(CommitNumber file) const;
   [[nodiscard]] bool is_torn_write(CommitNumber file, std::uint64_t offset) const;
   [[nodiscard]] bool is_torn(std::span<const CommitNumber> files,
-                             const std::optional<ArchiveFileReader>& reader,
+                             const std::optional<ArchiveFileReader>& reader, CommitNumber reached,
                              const Damage& damage) const;
   [[nodiscard]] bool is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own) const;
   [[nodiscard]] bool was_passed_blank(std::span<const CommitNumber> files,

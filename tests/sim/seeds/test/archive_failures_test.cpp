@@ -117,6 +117,35 @@ TEST(ArchiveFailures, ABackupGetsPastAFileThatCanNeverBeWrittenAndLosesNoneOfIt)
   EXPECT_EQ(archive.restorable(), 2);
 }
 
+TEST(ArchiveFailures, APowerCutThatTearsTheHeadersOfPassedFilesIsNoDamage) {
+  for (std::uint64_t seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    FailingArchive archive(seed);
+    archive.open();
+    archive.writer->append(test::excerpt_after(0, 10));
+    // After a backup, the names run ahead of the commits.
+    if (seed % 2 == 1) ASSERT_TRUE(archive.writer->begin_afresh({1}));
+    archive.source.epochs.push_back({101, 1});
+    const auto newest = [&] { return archive_file_name(archived_files(archive.folder).back()); };
+    for (std::uint64_t passed = 0; passed <= seed / 2 % 2; ++passed) {
+      const std::string last = newest();
+      archive.frail.before = [&](const SimDisk::Operation& operation) {
+        return operation.kind == SimDisk::Operation::Kind::force && newest() != last;
+      };
+      EXPECT_THROW(std::ignore = archive.writer->begin_afresh({1}), DiskError);
+      archive.writer.reset();
+      archive.frail.before = nullptr;
+      archive.frail.make_unwritable(archive.folder.open(newest(), O_RDONLY));
+      archive.open(/*for_backup=*/true);
+    }
+    ASSERT_TRUE(archive.writer->begin_afresh({1}));
+    archive.writer->append(test::excerpt_after(1, 10, 101));
+    archive.writer.reset();
+    archive.frail.cut_power();
+    EXPECT_NO_THROW(EXPECT_EQ(archive.restorable(), 2));
+  }
+}
+
 TEST(ArchiveFailures, APowerCutThatTearsTheFirstHeaderIsNoDamage) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     FailingArchive archive(seed);
