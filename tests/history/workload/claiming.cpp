@@ -55,7 +55,7 @@ void Worker::work_under_claim(Layout::Fixture fixture) {
   };
   const auto look = [&] {
     std::string bytes;
-    view([&](Recording& txn) { bytes = read(txn); });
+    view(viewer_of_drafts(), [&](Recording& txn) { bytes = read(txn); });
     return bytes;
   };
 

@@ -44,6 +44,8 @@ class Worker {
   [[nodiscard]] Database& viewer() {
     return reader_ != nullptr && dice_.percent(50) ? *reader_ : database_;
   }
+  // A claim knows of an edit that was undone only if its own connection has been sent it.
+  [[nodiscard]] Database& viewer_of_drafts() { return shape_.undos > 0 ? database_ : viewer(); }
   void act();
   void steps(Recording& txn);
   void view(const Body& body) { view(viewer(), body); }
