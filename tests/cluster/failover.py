@@ -23,6 +23,7 @@ from harness import (
     within,
     write,
 )
+from relay import make_bulk
 
 
 def test_no_commit_is_lost_or_repeated_however_the_primary_goes():
@@ -55,10 +56,7 @@ def test_a_client_of_the_first_member_learns_the_others():
 def test_caches_watches_claims_and_outcomes_carry_on():
     cluster = Cluster().form()
     db, other = cluster.connect(), cluster.connect()
-    claimed, watched, *rest = make_objects(other, 2000, bytes(1000))
-    with other.begin() as tx:
-        for part in rest:
-            tx.write(part, os.urandom(1000))  # Copies of one would compress to below the bound.
+    claimed, watched, *rest = make_bulk(other, 2000, 1000)
     saved = cluster.put("part", "saved")
     db.view(lambda view: view.read_many(rest))
     claim, watch = db.claim([claimed]), db.watch(objects=[watched])

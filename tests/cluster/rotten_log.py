@@ -30,9 +30,7 @@ def test_of_old_versions_makes_a_view_run_again():
 
     def rewrite(some, text):
         for parts in some:
-            with db.begin() as tx:
-                for part in parts:
-                    tx.write(part, text.ljust(1500))
+            db.update(lambda tx, parts=parts: [tx.write(part, text.ljust(1500)) for part in parts])
 
     def check(view):
         runs.append(view.share())
