@@ -154,6 +154,8 @@ void ArchiveWriter::read_unforced(const SpareFrames& unread_tail) {
     const PrivateFile file(folder_, name, O_RDWR);
     const std::uint64_t from = std::max(forced.offset, mended_to_);
     if (from < size) copy_range(file, from, size, file, from);  // See rewrite_unforced().
+    // The earlier writer may yet append, and must not share a block with what counts.
+    if (file.size() < storage::round_up(size)) file.truncate(storage::round_up(size));
     file.force();
   }
   through_ = last.number;

@@ -1,5 +1,6 @@
 #include "sim/seeds/frail_folder.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <ranges>
@@ -57,6 +58,7 @@ bool FrailFolder::on_write(int descriptor, std::uint64_t offset, std::uint64_t s
   if (before && before({SimDisk::Operation::Kind::write, "archive"})) return false;
   Node& node = node_of(descriptor);
   if (node.unwritable) return false;
+  if ((fcntl(descriptor, F_GETFL) & O_APPEND) != 0) offset = node.file.size();  // As on Linux.
   for (auto at = storage::round_down(offset); at < offset + size; at += block_size) {
     node.dirty.insert(at);
   }

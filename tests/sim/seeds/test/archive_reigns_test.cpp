@@ -168,6 +168,24 @@ TEST(ArchiveReigns, OneThatWakesDuringATakeoverLeavesAnArchiveThatRestores) {
   }
 }
 
+TEST(ArchiveReigns, APowerCutDuringALateWriteTearsNothingThatTheSuccessorTookFromTheTail) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    SharedArchive archive(seed);
+    {
+      Reigning first(archive.folder, {{100}}, /*file_bytes=*/1 << 30);
+      first.commit();
+      const auto freeze = [&] {  // The tail has the commit, and the file is yet to get it.
+        Reigning successor(archive.folder, {{100}, {101, 2}});
+        successor.commit();
+      };
+      EXPECT_THROW(first.commit(freeze), DiskError);
+    }
+    archive.frail.cut_power();
+    EXPECT_NO_THROW(EXPECT_EQ(archive.restorable(), 3));
+  }
+}
+
 TEST(ArchiveReigns, OnlyTheTailOfOneThatHasLeftIsKept) {
   for (const bool leaves : {false, true}) {
     const SharedArchive archive(1);
