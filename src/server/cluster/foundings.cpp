@@ -162,8 +162,10 @@ std::optional<Proposal> Foundings::called_for(const Report& self, Time now) {
 bool Foundings::is_alive(const Proposal& proposal, const std::optional<Proposal>& wanted,
                          Time now) const {
   if (proposal.founder != parts_.name()) {
-    return parts_.peers.hears(proposal.founder, now) &&
-           parts_.peers[proposal.founder].report.founding == parts_.founding;
+    // A founder that has given up may have joined this etcd again, as any member might.
+    const Report& founder = parts_.peers[proposal.founder].report;
+    return parts_.peers.hears(proposal.founder, now) && founder.founding == parts_.founding &&
+           (founder.proposal || founder.revision != 0);
   }
   const auto will_not_accept = [&](const Report& it) {
     return contains(proposal.invited, it.membership.name) && it.founding != parts_.founding &&

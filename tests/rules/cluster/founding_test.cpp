@@ -156,6 +156,33 @@ TEST_F(F15, AnAcceptanceCountsOnlyIfItIsConfirmed) {
   EXPECT_EQ(truth(p), "1");
 }
 
+// Only `reader` gets to read the new register. The founder gives up, and joins as anyone might.
+TEST_F(F15, NobodyWaitsForAFounderThatHasGivenUpAndJoinedAgain) {
+  stop_all();
+  for (Node& node : members()) node.start();
+  const auto proposal = [](Node& node) { return node.process().report().proposal; };
+  ASSERT_TRUE(soon([&] { return proposal(a) && proposal(b) && proposal(c); }));
+  Node& founder = cluster.node(proposal(a).value().founder);
+  Node& reader = &founder == &a ? b : a;
+  Node& waiter = &founder == &c ? b : c;
+  for (const Node* node : {&founder, &waiter}) {
+    etcd.set_path(node->name, Path::loses_answers);
+    intercept<cluster::SwapSettled>(reader, *node,
+                                    [](const auto& /*answer*/) { return Fate::lose; });
+  }
+  ASSERT_TRUE(soon([&] { return reader.process().report().revision != 0; }));
+  cut(waiter, founder);  // Or it would see that nobody can lead, and stay out.
+  cut_register(founder);
+  ASSERT_TRUE(soon([&] { return !proposal(founder); }, 1min));
+  const auto founding_of = [](Node& node) { return node.process().report().founding; };
+  ASSERT_TRUE(soon([&] { return founding_of(founder) == founding_of(waiter); }));
+  reader.stop(Crash::kill);  // Before the founder has a seat again, so the quorum is gone.
+  reader.empty_disk();
+  ASSERT_EQ(notes(founder, "its founding has failed"), 1);
+  ASSERT_TRUE(proposal(waiter));
+  expect_recovery();
+}
+
 TEST_F(F15, AMemberOfAnotherHistoryIsIgnoredThoughItHasTheBetterLog) {
   drop(c);
   for (int i = 0; i < 20; ++i) write(p, "1");
