@@ -218,6 +218,10 @@ void ClusterSaboteur::swap_disk(Node& node, bool empty) {
   } else {
     if (dice_.percent(30)) old_disk->disk = old_disk->disk->copy();
     old_disk->disk->set_capacity(std::uint64_t{1} << 40);
+    // A machine's random numbers do not go back with its disk, or ids would be drawn twice.
+    for (auto skipped = (1 << 16) + node.disk().random() % (1 << 16); skipped > 0; --skipped) {
+      std::ignore = old_disk->disk->random();
+    }
     node.replace_disk(std::move(*old_disk));
     old_disk.reset();
   }
