@@ -10,3 +10,7 @@ From then on, a check of the whole archive said that it lacked commits, or was d
 **Fix.** It also excuses one if the next header says that `.end` never named the file before it, and begins at the very commit that has been reached. Such a header is after every commit of earlier runs, so nothing can be missing.
 
 **Test.** `ArchiveFailures.APowerCutThatTearsTheHeadersOfPassedFilesIsNoDamage`, with one or two passed files, and with names that are level with the commits or ahead. It fails in both ways without the fix.
+
+**A second case,** found by reading and then shown by `ArchiveFailures.AFileThatIsJustBeginningAfterAPassedOneIsNoGap`. If the power failed while the file after the passed one was being begun, restores
+too reported a gap, since only the very next name could be a file with no header yet. Now the newest file may be, if it is later than the one that `.end` names and has at most one block, which holds no commit.
+A longer one is still refused until the server has run again: it cannot be told from a damaged file beside an old `.end`.

@@ -428,9 +428,14 @@ void ArchiveReader::report_gap(std::span<const CommitNumber> files, CommitNumber
 // Whether the file is just beginning, or a crash came before it had its header.
 bool ArchiveReader::is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own) const {
   if (own) return false;
-  if (end_) return end_->is_torn_write(file, 0);
+  if (end_ && end_->is_torn_write(file, 0)) return true;
   // The end is blank until the first file of this format has been forced.
   if (!has_end_file_ || file != files_.back()) return false;
+  // Its name is later than the end foretells if a backup has passed one that the end never named.
+  if (end_ && (file <= end_->file_after ||
+               PrivateFile(folder_, archive_file_name(file), O_RDONLY).size() > block_size)) {
+    return false;
+  }
   try {
     return ArchiveFileReader(folder_, history_, file).records().format() != first_record_format;
   } catch (const Damage&) {

@@ -146,6 +146,31 @@ TEST(ArchiveFailures, APowerCutThatTearsTheHeadersOfPassedFilesIsNoDamage) {
   }
 }
 
+TEST(ArchiveFailures, AFileThatIsJustBeginningAfterAPassedOneIsNoGap) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    FailingArchive archive(seed);
+    archive.open();
+    archive.writer->append(test::excerpt_after(0, 10));
+    archive.source.epochs.push_back({101, 1});
+    const auto newest = [&] { return archive_file_name(archived_files(archive.folder).back()); };
+    for (const bool passes : {true, false}) {
+      const std::string last = newest();
+      archive.frail.before = [&](const SimDisk::Operation& operation) {
+        return operation.kind == SimDisk::Operation::Kind::force && newest() != last;
+      };
+      EXPECT_THROW(std::ignore = archive.writer->begin_afresh({1}), DiskError);
+      archive.writer.reset();
+      archive.frail.before = nullptr;
+      if (!passes) break;
+      archive.frail.make_unwritable(archive.folder.open(newest(), O_RDONLY));
+      archive.open(/*for_backup=*/true);
+    }
+    archive.frail.cut_power();
+    EXPECT_NO_THROW(EXPECT_EQ(archive.restorable(), 1));
+  }
+}
+
 TEST(ArchiveFailures, APowerCutThatTearsTheFirstHeaderIsNoDamage) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     FailingArchive archive(seed);
