@@ -50,7 +50,7 @@ Each run lasted 110 to 240 s, on three or six CPUs of a very busy machine. Each 
 | `a8dc37bd`, "Wait for no founder that has given up its founding" | 3 | 0 |
 | `bb1fb74d`, "Report no gap at a file that is just beginning after a passed one" | 2 | 0 |
 
-**Controls.** The checker caught all 29 kinds of anomaly that we put in a record, once of a cluster and once of one server. Sixteen kinds are new. `strake-bench` reported one bit that another client changed under it.
+**Controls.** The checker caught all 29 kinds of anomaly that we put in a cluster's record. Sixteen kinds are new. `strake-bench` reported one bit that another client changed under it.
 
 ## At peak
 
