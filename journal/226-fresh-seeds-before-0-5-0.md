@@ -1,4 +1,4 @@
-# 226: Fresh seeds before 0.5.0
+# 226. Fresh seeds before 0.5.0
 
 **The aim** was 50,000 fresh seeds in each of the simulator's four modes, on the released source. **It was missed.** The seeds ran at idle priority on a busy machine,
 and each round of fixes began the count again. The last row is the only one that ran with all of the fixes.

@@ -212,3 +212,13 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 215 [Testing rights, the trail and standbys](215-testing-rights-the-trail-and-standbys.md)
 - 217 [The promises again](217-the-promises-again.md)
 - 218 [The changed tests, read again](218-changed-tests-again.md)
+- 220 [Two tests that hung](220-two-tests-that-hung.md)
+- 221 [Shaking the tests before the release](221-shaking-the-tests-before-the-release.md)
+- 222 [The promises before 0.5.0](222-the-promises-before-0-5-0.md)
+- 223 [Old faults, old data and old programs, checked before the release](223-old-faults-data-and-programs.md)
+- 224 [Installing 0.5.0 as a user would](224-installing-the-release.md)
+- 225 [Narrower than the last release](225-narrower-than-the-last-release.md)
+- 226 [Fresh seeds before 0.5.0](226-fresh-seeds-before-0-5-0.md)
+- 228 [The cluster on six machines, again](228-six-machines-again.md)
+- 229 [The new calls in each language](229-the-new-calls-in-each-language.md)
+- 230 [Measuring 0.5.0](230-measuring-the-release-again.md)
