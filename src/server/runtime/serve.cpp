@@ -221,7 +221,7 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
           ArchiverThread::Use::serving,
           [&](const Alarm& proof) { alarm.guard([&] { proof.rethrow_if_sounded(); }); });
     }
-    if (options.archive_required) {
+    if (options.archive_required.value_or(false)) {
       store.tail().require_follower();
       server_health.archive().insist();
     }
@@ -231,9 +231,10 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
     const Lineage lineage = lineage_of(folder.directory());
     std::optional<AnchorKeeper::Running> anchoring;  // It outlasts the last commit.
     Engine engine(folder, lineage, store, options.store, worker_count(), health, anchor, alarm);
-    AccountService account_service(
-        folder, store, std::move(accounts), engine.host(), server_health,
-        {choice, archive, options.archive_required, server_health, [&] { context.stop(); }}, alarm);
+    AccountService account_service(folder, store, std::move(accounts), engine.host(), server_health,
+                                   {choice, archive, options.archive_required.value_or(false),
+                                    server_health, [&] { context.stop(); }},
+                                   alarm);
     const Monitor monitor(options.metrics,
                           [&] { return engine.host().status(std::chrono::seconds(3)); });
     server_health.on_monitor(monitor.address().to_string());

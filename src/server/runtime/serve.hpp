@@ -13,10 +13,10 @@ struct ServeOptions {
   std::optional<net::Address> listen;  // By default loopback, or a member's own address.
   net::Address metrics;
   std::optional<std::filesystem::path> archive;
-  // No commit goes on without the archive, so a lost disk loses none. It is off because the
-  // archive's disk can then stop saves. Set it where a loss costs more than an outage
-  // (journal/107).
-  bool archive_required = false;
+  // No commit is confirmed without the archive, so a lost disk loses none, but the archive's disk
+  // can stop saves. By default that holds for a single server that has an archive, and not for a
+  // cluster, whose standbys have each commit (journal/270).
+  std::optional<bool> archive_required;
   StoreOptions store;
   // Called on any thread, perhaps more than once, when the server begins to stop: with the error
   // that forced it to, once that is known. Stopping may wait for a disk for ever.

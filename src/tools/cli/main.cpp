@@ -178,7 +178,7 @@ void add_serve_command(CLI::App& app, Arguments& args) {
   serving.add_option("--archive", args.archive, "Copy the log here, to carry backups forward")
       ->option_text("FOLDER");
   serving.add_flag("--archive-required", options.archive_required,
-                   "Refuse commits while the archive is stuck or behind");
+                   "Confirm no commit without the archive; a single server's default");
   add_size_option(serving, "--archive-limit", args.archive_limit,
                   "The most log to keep for an archive that is stuck");
   add_size_option(serving, "--revision-limit", options.store.revision_bytes,
@@ -299,7 +299,7 @@ void add_archive_commands(CLI::App& app, Arguments& args) {
   folder_command(archive, "stop", "Stop archiving", args).callback([&] {
     stop_archive(member_within(args.folder));
   });
-  folder_command(archive, "skip", "Serve without waiting for it, until it is back", args)
+  folder_command(archive, "skip", "Serve and commit without it, until it has caught up", args)
       .callback([&] { go_on_without_archive(member_within(args.folder)); });
 }
 

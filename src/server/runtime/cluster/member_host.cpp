@@ -402,7 +402,7 @@ void MemberHost::consult_archive(const cluster::Status& status, Time now) {
   const auto could_archive = [](const cluster::MemberStatus& member) {
     return member.in_sync && member.trouble == cluster::Trouble::none && !member.lacks_archive;
   };
-  if (resources_.options.archive_required && lookout_.lacks_archive() &&
+  if (resources_.options.archive_required.value_or(false) && lookout_.lacks_archive() &&
       serving_primary(status) == self_) {
     const auto heir = std::ranges::find_if(status.members, could_archive);
     if (heir != status.members.end()) std::ignore = member_->switch_over(heir->address.name, now);

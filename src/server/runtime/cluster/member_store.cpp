@@ -18,7 +18,7 @@ MemberStore::MemberStore(const MemberResources& resources, AsMember how,
       addition_(std::move(addition)),
       store_(resources.disk, fitted(resources.options.store), how) {
   follow_archive();
-  if (resources.options.archive_required) store_.tail().require_follower();
+  if (resources.options.archive_required.value_or(false)) store_.tail().require_follower();
   const auto publish = [this](Forced forced) {
     const MutexLock lock(publishing_);
     if (ServiceHost* const served = served_by_) served->on_forced(std::move(forced));
@@ -80,7 +80,8 @@ void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_ar
   served_by_ = service_.get();
   account_service_ = std::make_unique<AccountService>(
       resources_.folder, store_, store_.accounts().value(), *service_, *health,
-      ArchiveSteward(resources_.archive, archive, resources_.options.archive_required, *health,
+      ArchiveSteward(resources_.archive, archive,
+                     resources_.options.archive_required.value_or(false), *health,
                      std::move(on_archive_changed)),
       resources_.alarm);
 }
