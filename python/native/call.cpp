@@ -149,7 +149,6 @@ PyObject* Call::run_script(py::handle function, py::handle argument) {
 }
 
 void Call::raise(const std::exception_ptr& error) {
-  if (!interruption_) std::rethrow_exception(error);
   // So that whoever interrupts a commit can still ask how it ended.
   try {
     if (error) std::rethrow_exception(error);
@@ -157,9 +156,11 @@ void Call::raise(const std::exception_ptr& error) {
       throw OutcomeUnknown("the commit was interrupted; ask for its outcome", *committed_);
     }
   } catch (const OutcomeUnknown& doubt) {
+    handle_signals();  // Or one that is due would run as the error is built, and replace it.
+    if (!interruption_) throw;
     PyException_SetCause(interruption_.ptr(), to_exception(doubt).release().ptr());
   } catch (const std::exception&) {
-    throw_exception(interruption_);
+    if (!interruption_) throw;
   }
   throw_exception(interruption_);
 }

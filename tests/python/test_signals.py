@@ -4,8 +4,10 @@ import contextlib
 import functools
 import itertools
 import json
+import os
 import signal
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import strake
@@ -131,6 +133,32 @@ class LateSignals(ServerTest):
                 list(map(functools.partial.__call__, calls))
         self.assertRaises(strake.ClaimLost, db.update, lambda tx: tx.write(self.bolt, b"draft"))
         self.assertFalse(lost.held())
+
+    def test_a_signal_that_is_due_as_a_commit_ends_in_doubt_gives_its_id(self):
+        def give_up(*_):
+            raise TimeoutError
+
+        def signal_and_break():
+            armed.acquire()
+            # While this holds the interpreter's lock, the commit's wait cannot run the handler.
+            signal.raise_signal(signal.SIGALRM)
+            os.kill(self.server.process.pid, signal.SIGKILL)
+            sum(range(1_000_000))
+
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, give_up))
+        self.addCleanup(sys.setswitchinterval, sys.getswitchinterval())
+        tx, armed = self.db.begin(), threading.Lock()
+        tx.write(self.bolt, b"new")
+        own = tx.id()
+        self.server.freeze()
+        armed.acquire()
+        with ThreadPoolExecutor() as pool, self.assertRaises(TimeoutError) as raised:
+            pool.submit(signal_and_break)
+            sys.setswitchinterval(HANG_TIME)  # So the other thread runs only once the commit waits.
+            armed.release()
+            tx.commit()
+        self.assertIsInstance(raised.exception.__cause__, strake.OutcomeUnknown)
+        self.assertEqual(raised.exception.__cause__.id, own)
 
     def test_r9_an_inner_commits_id_does_not_pass_for_the_outer_ones(self):
         def give_up(*_):
