@@ -34,10 +34,13 @@ public readonly unsafe ref partial struct Bytes
     {
         get
         {
-            if (lender != null && lender.Stamp != stamp) ThrowRevoked();
+            if (lender?.StillLends(stamp) == false) ThrowRevoked();
             return region;
         }
     }
+
+    // What to pin for a call. Lent bytes are copied, since their transaction may end while the call waits.
+    internal Region Argument => lender == null ? region : new(ToArray(), 0, Length);
 
     /// <summary>Encodes the text as UTF-8.</summary>
     public static implicit operator Bytes(string text) => Utf8.Strict.GetBytes(Arguments.NotNull(text, nameof(text)));
@@ -57,10 +60,8 @@ public readonly unsafe ref partial struct Bytes
     public T Read<T>(int offset = 0) where T : unmanaged
     {
         CheckRange(offset, sizeof(T));
-        T value;
-        fixed (byte* data = this) value = *(T*)(data + offset);
-        GC.KeepAlive(lender);
-        return value;
+        using Handle.Loan loan = Borrow();
+        fixed (byte* data = region) return *(T*)(data + offset);
     }
 
     /// <summary>Some of the bytes, with no copy.</summary>
@@ -73,23 +74,20 @@ public readonly unsafe ref partial struct Bytes
     /// <summary>A copy, which outlasts the transaction.</summary>
     public byte[] ToArray()
     {
-        byte[] copy = Checked.ToArray();
-        GC.KeepAlive(lender);
-        return copy;
+        using Handle.Loan loan = Borrow();
+        return region.ToArray();
     }
 
     /// <summary>Decodes the bytes as UTF-8. Any that are not become U+FFFD.</summary>
     public override string ToString()
     {
-        string text;
-        fixed (byte* data = this) text = Length == 0 ? "" : Encoding.UTF8.GetString(data, Length);
-        GC.KeepAlive(lender);
-        return text;
+        using Handle.Loan loan = Borrow();
+        fixed (byte* data = region) return Length == 0 ? "" : Encoding.UTF8.GetString(data, Length);
     }
 
     /// <summary>For the <c>fixed</c> statement.</summary>
     [EditorBrowsable(EditorBrowsableState.Never)]
-    public ref readonly byte GetPinnableReference() => ref Checked.First;
+    public ref readonly byte GetPinnableReference() => ref Checked.GetPinnableReference();
 
     internal static Bytes Lent(strake_bytes bytes, Handle lender, long stamp)
     {
@@ -97,8 +95,10 @@ public readonly unsafe ref partial struct Bytes
         return new(new Region(bytes.data, (int)bytes.size), lender, stamp);
     }
 
-    // `pinned` is what `fixed` gave for these bytes.
+    // `pinned` is what `fixed` gave for Argument.
     internal strake_bytes At(byte* pinned) => Arguments.Pinned(pinned, Length);
+
+    private Handle.Loan Borrow() => lender?.Lend(stamp) ?? default;
 
     private void CheckRange(int start, int length)
     {
@@ -111,6 +111,5 @@ public readonly unsafe ref partial struct Bytes
     private static void ThrowTooLarge() => throw new LimitExceededException(
         new Failure(ErrorCode.LimitExceeded, false, "the object is 2 GiB or larger: read it with OpenRead or ReadRange"));
 
-    private static void ThrowRevoked() => throw new ObjectDisposedException(
-        nameof(Bytes), "Their transaction has ended or released them, or their scan has moved on. Keep bytes with ToArray.");
+    private static void ThrowRevoked() => throw Handle.Revoked();
 }

@@ -7,9 +7,9 @@ namespace Strake;
 /// <remarks>
 /// A cancelled call throws <see cref="OperationCanceledException"/> within a tenth of a second, and has committed
 /// nothing. If it had sent its commit, it returns or throws <see cref="OutcomeUnknownException"/> instead.
-/// Scopes nest, and the outer tokens still count.
+/// Scopes nest, and the outer tokens still count. Do not await inside one: it must end on the thread that began it.
 /// </remarks>
-public readonly ref struct CancellationScope
+public readonly struct CancellationScope : IDisposable
 {
     [ThreadStatic] private static Obeyed? current;
 
@@ -24,8 +24,14 @@ public readonly ref struct CancellationScope
     }
 
     /// <summary>Ends the scope, and any that are still open within it.</summary>
+    /// <exception cref="InvalidOperationException">Another thread began it.</exception>
     public void Dispose()
     {
+        if (obeyed is { HasEnded: false } && obeyed.Thread != Thread.CurrentThread)
+        {
+            obeyed.IgnoreTokens(); // Or they would cancel whatever that thread does next.
+            throw new InvalidOperationException("A CancellationScope must end on the thread that began it, so do not await inside one.");
+        }
         while (obeyed is { HasEnded: false } && current is { } innermost)
         {
             current = innermost.Outer;
@@ -47,6 +53,7 @@ public readonly ref struct CancellationScope
     {
         public readonly CancellationToken Token;
         public readonly Obeyed? Outer;
+        public readonly Thread Thread = Thread.CurrentThread;
         public readonly nint Cancellation;
         private readonly CancellationTokenRegistration[] registrations;
         private int closed;
@@ -70,8 +77,13 @@ public readonly ref struct CancellationScope
         public void End()
         {
             HasEnded = true;
-            foreach (CancellationTokenRegistration registration in registrations) registration.Dispose();
+            IgnoreTokens();
             Close();
+        }
+
+        public void IgnoreTokens()
+        {
+            foreach (CancellationTokenRegistration registration in registrations) registration.Dispose();
         }
 
         private void Close()

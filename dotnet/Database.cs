@@ -170,7 +170,7 @@ public sealed unsafe partial class Database : IDisposable
         }
 
         ErrorCode Start(strake_view_options* chosen) =>
-            txn != null ? strake_begin_view(handle.Raw, chosen, txn) : strake_view(handle.Raw, chosen, Callback.Body, 0);
+            txn != null ? strake_begin_view(handle.Raw, chosen, txn) : strake_view(handle.Raw, chosen, Callback.EntryPoint, 0);
     }
 
     private (T Result, ulong? Commit) RunUpdate<T>(Delegate body, UpdateOptions? options, CancellationToken cancellationToken)
@@ -182,7 +182,7 @@ public sealed unsafe partial class Database : IDisposable
         fixed (byte* label = Utf8.Terminated(options?.Label, nameof(options.Label)))
         {
             var given = new strake_update_options { size = (nuint)sizeof(strake_update_options), txn_id = id, label = label };
-            callback.Finish(strake_update(handle.Raw, &given, Callback.Body, 0, &commit));
+            callback.Finish(strake_update(handle.Raw, &given, Callback.EntryPoint, 0, &commit));
         }
         return (callback.Result, commit != 0 ? commit : null);
     }

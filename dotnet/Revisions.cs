@@ -63,7 +63,7 @@ public sealed unsafe partial class Database
         using var scope = new CancellationScope(cancellationToken);
         Bytes text = name;
         uint id;
-        fixed (byte* data = text) handle.Check(strake_create_revision(handle.Raw, text.At(data), &id));
+        fixed (byte* data = text.Argument) handle.Check(strake_create_revision(handle.Raw, text.At(data), &id));
         return new(name, id);
     }
 
@@ -75,7 +75,7 @@ public sealed unsafe partial class Database
         ulong milliseconds = Arguments.Milliseconds(expiresAfter, nameof(expiresAfter));
         Bytes text = name;
         uint id;
-        fixed (byte* data = text) handle.Check(strake_create_expiring_revision(handle.Raw, text.At(data), milliseconds, &id));
+        fixed (byte* data = text.Argument) handle.Check(strake_create_expiring_revision(handle.Raw, text.At(data), milliseconds, &id));
         return new(name, id);
     }
 
@@ -168,7 +168,7 @@ public sealed unsafe partial class Transaction
         using var pinned = new PinnedRevision(Arguments.NotNull(to, nameof(to)));
         ObjectId after = partAfter ?? default;
         strake_reverted done;
-        fixed (byte* data = file)
+        fixed (byte* data = file.Argument)
         {
             handle.Check(strake_revert(handle.Raw, file.At(data), &pinned.Value, partAfter != null ? &after : null, &done));
         }

@@ -37,7 +37,7 @@ public sealed unsafe partial class Transaction : View
     public ObjectId Create(FileId file, Bytes bytes)
     {
         ObjectId id;
-        fixed (byte* data = bytes) handle.Check(strake_create(handle.Raw, file, bytes.At(data), &id));
+        fixed (byte* data = bytes.Argument) handle.Check(strake_create(handle.Raw, file, bytes.At(data), &id));
         return id;
     }
 
@@ -46,7 +46,7 @@ public sealed unsafe partial class Transaction : View
     public ObjectId CreateNear(ObjectId neighbour, Bytes bytes)
     {
         ObjectId id;
-        fixed (byte* data = bytes) handle.Check(strake_create_near(handle.Raw, neighbour, bytes.At(data), &id));
+        fixed (byte* data = bytes.Argument) handle.Check(strake_create_near(handle.Raw, neighbour, bytes.At(data), &id));
         return id;
     }
 
@@ -65,14 +65,14 @@ public sealed unsafe partial class Transaction : View
     /// <exception cref="AlreadyExistsException">The object exists.</exception>
     public void CreateAt(ObjectId id, Bytes bytes)
     {
-        fixed (byte* data = bytes) handle.Check(strake_create_at(handle.Raw, id, bytes.At(data)));
+        fixed (byte* data = bytes.Argument) handle.Check(strake_create_at(handle.Raw, id, bytes.At(data)));
     }
 
     /// <summary>Replaces an object's bytes. Its size may change.</summary>
     /// <exception cref="NotFoundException">The object does not exist.</exception>
     public void Write(ObjectId id, Bytes bytes)
     {
-        fixed (byte* data = bytes) handle.Check(strake_write(handle.Raw, id, bytes.At(data)));
+        fixed (byte* data = bytes.Argument) handle.Check(strake_write(handle.Raw, id, bytes.At(data)));
     }
 
     /// <summary>Overwrites part of an object, and extends it if need be, without reading the rest.</summary>
@@ -81,7 +81,7 @@ public sealed unsafe partial class Transaction : View
     public void Patch(ObjectId id, long offset, Bytes bytes)
     {
         ulong at = Arguments.NotNegative(offset, nameof(offset));
-        fixed (byte* data = bytes) handle.Check(strake_patch(handle.Raw, id, at, bytes.At(data)));
+        fixed (byte* data = bytes.Argument) handle.Check(strake_patch(handle.Raw, id, at, bytes.At(data)));
     }
 
     /// <summary>
@@ -102,7 +102,7 @@ public sealed unsafe partial class Transaction : View
     public FileId CreateFile(Bytes name)
     {
         FileId file;
-        fixed (byte* data = name) handle.Check(strake_create_file(handle.Raw, name.At(data), &file));
+        fixed (byte* data = name.Argument) handle.Check(strake_create_file(handle.Raw, name.At(data), &file));
         return file;
     }
 
@@ -110,7 +110,7 @@ public sealed unsafe partial class Transaction : View
     /// <exception cref="NotFoundException">No file has that name.</exception>
     public void DropFile(Bytes name)
     {
-        fixed (byte* data = name) handle.Check(strake_drop_file(handle.Raw, name.At(data)));
+        fixed (byte* data = name.Argument) handle.Check(strake_drop_file(handle.Raw, name.At(data)));
     }
 
     /// <summary>Creates an empty index.</summary>
@@ -118,7 +118,7 @@ public sealed unsafe partial class Transaction : View
     public IndexId CreateIndex(Bytes name)
     {
         IndexId index;
-        fixed (byte* data = name) handle.Check(strake_create_index(handle.Raw, name.At(data), &index));
+        fixed (byte* data = name.Argument) handle.Check(strake_create_index(handle.Raw, name.At(data), &index));
         return index;
     }
 
@@ -126,45 +126,45 @@ public sealed unsafe partial class Transaction : View
     /// <exception cref="NotFoundException">No index has that name.</exception>
     public void DropIndex(Bytes name)
     {
-        fixed (byte* data = name) handle.Check(strake_drop_index(handle.Raw, name.At(data)));
+        fixed (byte* data = name.Argument) handle.Check(strake_drop_index(handle.Raw, name.At(data)));
     }
 
     /// <summary>Binds a name, or a key of an index, to an object.</summary>
     /// <exception cref="AlreadyExistsException">It is bound already.</exception>
     public void Bind(Bytes name, ObjectId id)
     {
-        fixed (byte* data = name) handle.Check(strake_bind(handle.Raw, name.At(data), id));
+        fixed (byte* data = name.Argument) handle.Check(strake_bind(handle.Raw, name.At(data), id));
     }
 
     /// <inheritdoc cref="Bind(Bytes, ObjectId)"/>
     public void Bind(IndexId index, Bytes key, ObjectId id)
     {
-        fixed (byte* data = key) handle.Check(strake_index_bind(handle.Raw, index, key.At(data), id));
+        fixed (byte* data = key.Argument) handle.Check(strake_index_bind(handle.Raw, index, key.At(data), id));
     }
 
     /// <summary>Binds a name or key, whether or not it is bound.</summary>
     public void Rebind(Bytes name, ObjectId id)
     {
-        fixed (byte* data = name) handle.Check(strake_rebind(handle.Raw, name.At(data), id));
+        fixed (byte* data = name.Argument) handle.Check(strake_rebind(handle.Raw, name.At(data), id));
     }
 
     /// <inheritdoc cref="Rebind(Bytes, ObjectId)"/>
     public void Rebind(IndexId index, Bytes key, ObjectId id)
     {
-        fixed (byte* data = key) handle.Check(strake_index_rebind(handle.Raw, index, key.At(data), id));
+        fixed (byte* data = key.Argument) handle.Check(strake_index_rebind(handle.Raw, index, key.At(data), id));
     }
 
     /// <summary>Removes a name or key.</summary>
     /// <exception cref="NotFoundException">It is not bound.</exception>
     public void Unbind(Bytes name)
     {
-        fixed (byte* data = name) handle.Check(strake_unbind(handle.Raw, name.At(data)));
+        fixed (byte* data = name.Argument) handle.Check(strake_unbind(handle.Raw, name.At(data)));
     }
 
     /// <inheritdoc cref="Unbind(Bytes)"/>
     public void Unbind(IndexId index, Bytes key)
     {
-        fixed (byte* data = key) handle.Check(strake_index_unbind(handle.Raw, index, key.At(data)));
+        fixed (byte* data = key.Argument) handle.Check(strake_index_unbind(handle.Raw, index, key.At(data)));
     }
 
     /// <summary>Binds them all, or throws and binds none. One round trip serves about a thousand.</summary>

@@ -44,7 +44,7 @@ public sealed unsafe partial class Upload : Stream
     public void Append(Bytes bytes, CancellationToken cancellationToken = default)
     {
         using var scope = new CancellationScope(cancellationToken);
-        fixed (byte* data = bytes) Handle.Check(strake_upload_append(Handle.Raw, bytes.At(data)));
+        fixed (byte* data = bytes.Argument) Handle.Check(strake_upload_append(Handle.Raw, bytes.At(data)));
     }
 
     /// <inheritdoc cref="Append"/>

@@ -15,7 +15,7 @@ public unsafe partial class View : IDisposable
 
     internal View(Handle handle) => this.handle = handle;
 
-    /// <summary>Ends the transaction, and aborts it unless it has committed. A callback need not call this.</summary>
+    /// <summary>Ends the transaction, and aborts it unless it has committed. An update whose callback calls this saves nothing.</summary>
     public void Dispose() => handle.Close();
 
     /// <summary>An object's bytes, with no copy.</summary>
@@ -108,7 +108,7 @@ public unsafe partial class View : IDisposable
     public FileId? LookupFile(Bytes name)
     {
         FileId file;
-        fixed (byte* data = name) handle.Check(strake_file(handle.Raw, name.At(data), &file));
+        fixed (byte* data = name.Argument) handle.Check(strake_file(handle.Raw, name.At(data), &file));
         return file.OrNull();
     }
 
@@ -116,7 +116,7 @@ public unsafe partial class View : IDisposable
     public IndexId? LookupIndex(Bytes name)
     {
         IndexId index;
-        fixed (byte* data = name) handle.Check(strake_index(handle.Raw, name.At(data), &index));
+        fixed (byte* data = name.Argument) handle.Check(strake_index(handle.Raw, name.At(data), &index));
         return index.OrNull();
     }
 
@@ -124,7 +124,7 @@ public unsafe partial class View : IDisposable
     public ObjectId? Lookup(Bytes name)
     {
         ObjectId id;
-        fixed (byte* data = name) handle.Check(strake_lookup(handle.Raw, name.At(data), &id));
+        fixed (byte* data = name.Argument) handle.Check(strake_lookup(handle.Raw, name.At(data), &id));
         return id.OrNull();
     }
 
@@ -133,7 +133,7 @@ public unsafe partial class View : IDisposable
     public ObjectId? Lookup(IndexId index, Bytes key)
     {
         ObjectId id;
-        fixed (byte* data = key) handle.Check(strake_index_lookup(handle.Raw, index, key.At(data), &id));
+        fixed (byte* data = key.Argument) handle.Check(strake_index_lookup(handle.Raw, index, key.At(data), &id));
         return id.OrNull();
     }
 
@@ -156,7 +156,7 @@ public unsafe partial class View : IDisposable
     {
         ulong from = Arguments.NotNegative(offset, nameof(offset));
         nuint copied;
-        fixed (byte* data = room) handle.Check(strake_read_range(handle.Raw, id, from, data, (nuint)room.Length, &copied));
+        fixed (byte* data = room.Argument) handle.Check(strake_read_range(handle.Raw, id, from, data, (nuint)room.Length, &copied));
         return (int)copied;
     }
 

@@ -11,7 +11,7 @@ internal sealed unsafe class Scan<T>(Handle transaction, Scan<T>.Open open, Func
     {
         nint scan;
         transaction.Check(open(transaction.Raw, &scan));
-        return cursorOver(Handle.Borrow("scan", scan, transaction));
+        return cursorOver(Handle.OfScan(scan, transaction));
     }
 
     IEnumerator IEnumerable.GetEnumerator() => GetEnumerator();
@@ -32,8 +32,9 @@ internal abstract unsafe class Cursor<T>(Handle handle) : IEnumerator<T>
 
     public void Dispose()
     {
-        if (scan.IsOpen && scan.Source!.IsOpen) strake_close(scan.Raw);
+        nint raw = scan.IsOpen && scan.Source!.IsOpen ? scan.Raw : 0;
         scan.Close();
+        strake_close(raw);
     }
 
     // Gives the handle for the next step, which ends the last one's bytes.
@@ -65,9 +66,9 @@ internal sealed unsafe class FileCursor(Handle handle) : Cursor<Entry>(handle)
     {
         strake_entry* next = NextEntry();
         if (next == null) return false;
+        using Handle.Loan loan = scan.Lend(stamp = scan.Stamp);
         id = new(next->id);
         bytes = next->bytes;
-        stamp = scan.Stamp;
         return true;
     }
 }
@@ -82,6 +83,7 @@ internal sealed unsafe class KeyCursor<TId>(Handle handle, Func<ulong, TId> toId
     {
         strake_entry* next = NextEntry();
         if (next == null) return false;
+        using Handle.Loan loan = scan.Lend(scan.Stamp);
         current = new(Arguments.Copy(next->bytes), toId(next->id));
         return true;
     }
@@ -99,6 +101,7 @@ internal sealed unsafe class DifferenceCursor<T>(Handle handle, Func<strake_diff
         strake_difference* next;
         scan.Check(strake_scan_next_difference(BeginStep(), &next));
         if (next == null) return false;
+        using Handle.Loan loan = scan.Lend(scan.Stamp);
         current = convert(*next);
         return true;
     }

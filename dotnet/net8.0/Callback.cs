@@ -4,7 +4,7 @@ namespace Strake.Interop;
 
 internal abstract unsafe partial class Callback
 {
-    public static nint Body => (nint)(delegate* unmanaged<nint, nint, ErrorCode>)&FromLibrary;
+    public static nint EntryPoint => (nint)(delegate* unmanaged<nint, nint, ErrorCode>)&FromLibrary;
 
     [UnmanagedCallersOnly]
     private static ErrorCode FromLibrary(nint txn, nint context) => Enter(txn);

@@ -15,7 +15,7 @@ internal readonly unsafe ref struct Region
 
     public int Length => Span.Length;
 
-    public ref readonly byte First => ref MemoryMarshal.GetReference(Span);
+    public ref readonly byte GetPinnableReference() => ref MemoryMarshal.GetReference(Span);
 
     public Region Slice(int start, int length) => new(Span.Slice(start, length));
 

@@ -5,7 +5,7 @@ public readonly ref partial struct Bytes
 {
     /// <summary>
     /// The same memory, with no copy. A span is not checked: it must not be used once its transaction has ended or
-    /// called <see cref="View.Release"/>, or its scan has moved on.
+    /// called <see cref="View.Release"/>, or its scan has moved on. Nor does it keep its transaction from the collector.
     /// </summary>
     public ReadOnlySpan<byte> Span => Checked.Span;
 

@@ -8,5 +8,20 @@ internal abstract partial class Callback
 
     private static readonly Function FromLibrary = (txn, _) => Enter(txn);
 
-    public static nint Body { get; } = Marshal.GetFunctionPointerForDelegate(FromLibrary);
+    private bool aborting;
+    private object? abortState;
+
+    public static nint EntryPoint { get; } = Marshal.GetFunctionPointerForDelegate(FromLibrary);
+
+    partial void SuspendAbort(Exception exception)
+    {
+        if (exception is not ThreadAbortException abort || (Thread.CurrentThread.ThreadState & ThreadState.AbortRequested) == 0) return;
+        (aborting, abortState) = (true, abort.ExceptionState);
+        Thread.ResetAbort();
+    }
+
+    partial void ResumeAbort()
+    {
+        if (aborting) Thread.CurrentThread.Abort(abortState);
+    }
 }

@@ -14,14 +14,14 @@ internal readonly unsafe struct Region
 
     public int Length { get; }
 
-    public ref readonly byte First => ref array != null && Length > 0 ? ref array[place] : ref *(byte*)place;
+    public ref readonly byte GetPinnableReference() => ref array != null && Length > 0 ? ref array[place] : ref *(byte*)place;
 
     public Region Slice(int start, int length) => new(array, place + start, length);
 
     public byte[] ToArray()
     {
         var copy = new byte[Length];
-        fixed (byte* from = &First, to = copy) Buffer.MemoryCopy(from, to, Length, Length);
+        fixed (byte* from = this, to = copy) Buffer.MemoryCopy(from, to, Length, Length);
         return copy;
     }
 }

@@ -191,8 +191,9 @@ typedef struct strake_update_options {
  * or its snapshot, whatever `body` returned. Otherwise a code from `body` other than STRAKE_OK
  * ends the transaction and is returned. An update commits, and settles a lost acknowledgement: so
  * it takes effect once if it returns STRAKE_OK, and else not at all, unless the code is
- * STRAKE_OUTCOME_UNKNOWN. `context` is only passed on. It and `commit` may be null. That gets
- * zero if the number is not known, as from strake_outcome. */
+ * STRAKE_OUTCOME_UNKNOWN. If its `body` returns that code, it gives STRAKE_MISUSE instead.
+ * `context` is only passed on. It and `commit` may be null. That gets zero if the number is not
+ * known, as from strake_outcome. */
 strake_code strake_view(strake_db* db, const strake_view_options* options, strake_body body,
                         void* context);
 strake_code strake_update(strake_db* db, const strake_update_options* options, strake_body body,

@@ -62,6 +62,15 @@ TEST_F(CCallbacks, AbortWithTheirOwnCodeOrACallsError) {
   EXPECT_EQ(text(db, ObjectId{bolt}), "bolt");
 }
 
+TEST_F(CCallbacks, DoNotPassOffAnotherThreadsDoubtAsTheUpdates) {
+  const auto erase_and_pass_on = [&](strake_txn* txn) {
+    EXPECT_OK(strake_erase(txn, bolt));
+    return STRAKE_OUTCOME_UNKNOWN;
+  };
+  EXPECT_FAILS(update(erase_and_pass_on), STRAKE_MISUSE, "this update saved nothing");
+  EXPECT_EQ(text(db, ObjectId{bolt}), "bolt");
+}
+
 TEST_F(CCallbacks, CommitUnderAnIdThatWasWrittenDown) {
   strake_txn_id id{};
   EXPECT_OK(strake_new_txn_id(c_db, &id));

@@ -35,6 +35,15 @@ internal sealed class CancellationTests : Fixture
         Equal("steel", TextOf(part));
     }
 
+    public void AScopeThatAnotherThreadEndsSaysSoAndCancelsNothing() => Finish(Start(() =>
+    {
+        using var stop = new CancellationTokenSource();
+        using IDisposable scope = new CancellationScope(stop.Token); // In C# 7.3, `using` takes nothing else.
+        Finish(Start(() => Throws<InvalidOperationException>(scope.Dispose)));
+        stop.Cancel();
+        Equal("steel", TextOf(part));
+    }));
+
     public void TheOuterTokenCountsWithinAnInnerCallAndAfterIt()
     {
         using CancellationTokenSource outer = new(), inner = new();

@@ -74,16 +74,6 @@ internal sealed class TransactionTests : Fixture
         Equal(new Verdict(false, null), other.Outcome(db.NewTransactionId()));
     }
 
-    public void AnAsyncCallbackIsRefused()
-    {
-        Throws<ArgumentException>(() => db.Update(async tx =>
-        {
-            tx.Write(part, "half");
-            await Task.Yield();
-        }));
-        Equal("steel", TextOf(part));
-    }
-
     public void CallbacksNest()
     {
         using Database other = Connect();

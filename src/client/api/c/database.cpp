@@ -13,7 +13,7 @@ auto as_body(Call& call, const strake_db& source, strake_body body, void* contex
     const auto take_back = [](strake_txn* handle) { Call::end(handles::take_back(handle)); };
     const std::unique_ptr<strake_txn, decltype(take_back)> lent(
         open_handle(std::make_unique<strake_txn>(std::move(attempt)), &source, Closer::library));
-    call_back(body, lent.get(), context);
+    call_back(body, lent.get(), context, std::is_same_v<decltype(attempt), Transaction&>);
     call.throw_if_cancelled();
   };
 }

@@ -105,8 +105,15 @@ strake_code note_exception(bool gave_up) noexcept {
 
 std::uint64_t failures() { return failure_count; }
 
-void throw_code(strake_code code, std::uint64_t failures_before) {
-  if (failure_count == failures_before || last_failure.code != code) {
+void throw_code(strake_code code, std::uint64_t failures_before, bool is_update) {
+  const bool has_details = failure_count != failures_before && last_failure.code == code;
+  if (is_update && code == STRAKE_OUTCOME_UNKNOWN &&
+      (!has_details || last_failure.txn_id.text[0] == '\0')) {
+    throw Misuse(
+        "this update saved nothing, but a transaction within its function may have committed: ask "
+        "for that one's outcome on the thread that ran it");
+  }
+  if (!has_details) {
     throw CallbackFailed(failure_of(code, fmt::format("the callback returned {}", code).c_str()));
   }
   // The loop that reruns a transaction knows these by their types.
