@@ -20,7 +20,8 @@ struct Entry {
 // when it is reached, as it is then.
 //
 // A scan belongs to its transaction's thread, and each step can throw what a read can. A step
-// after the transaction has ended throws Misuse.
+// that throws has not moved: the next gives the same entry, or fails too. A step after the
+// transaction has ended throws Misuse.
 template <class T>
 class Scan {
  public:

@@ -99,9 +99,9 @@ void Attempt::fail_with(const Error& error) {
   client::Participant& participant = open_->work.participant();
   const auto lock = participant.lock();
   try {
-    participant.footprint().fail({full ? Cause::storage_full : Cause::unavailable, error.what()});
+    participant.fail({full ? Cause::storage_full : Cause::unavailable, error.what()});
   } catch (const std::bad_alloc&) {
-    participant.footprint().fail({Cause::unavailable, "out of memory"});
+    participant.fail({Cause::unavailable, "out of memory"});
   }
   participant.raise_failure();
 }
@@ -111,7 +111,7 @@ void Attempt::spoil(const char* reason) noexcept {
   client::Participant& participant = open_->work.participant();
   const auto lock = participant.lock();
   // So short a message needs no memory.
-  participant.footprint().fail({protocol::Cause::unavailable, reason});
+  participant.fail({protocol::Cause::unavailable, reason});
 }
 
 CommitNumber Attempt::commit() {

@@ -54,6 +54,13 @@ class Attempt {
     return *open_;
   }
   [[nodiscard]] bool is_open() const { return open_.has_value(); }
+  // Throws Misuse after the end, and the transaction's failure if a call has met that.
+  void repeat_failure() {
+    client::Work& work = open().work;
+    if (spoiled_ || work.participant().failure_raised()) [[unlikely]] {
+      work.verify();
+    }
+  }
   [[nodiscard]] bool is_update() const { return id_.has_value(); }
   [[nodiscard]] TransactionId id() const { return id_.value(); }
 

@@ -14,7 +14,8 @@ class ChunkStream {
   // objects up to `after`.
   void expect(PageId id, const Page& page, ObjectId after);
   // The object's bytes. Nothing if they are not on their way: its stub is not the committed one, or
-  // does not list its chunks, or something is damaged. It drops the objects that came before.
+  // does not list its chunks, or an earlier chunk could not be read. It drops the objects that came
+  // before.
   [[nodiscard]] std::optional<Buffer> take(ObjectId id, const Object& stub);
 
  private:
@@ -23,15 +24,19 @@ class ChunkStream {
     Stub stub;
   };
 
+  // If it throws, `pages_` and `expected_` are out of step.
+  [[nodiscard]] std::optional<Buffer> take_in_step(ObjectId id, const Object& stub);
+  // From then on each object is read by itself, and fails by itself.
+  void give_up() noexcept;
   // Takes the first of `expected_` from the stream.
   [[nodiscard]] std::optional<Buffer> assemble();
-  [[nodiscard]] const Page& next_page();
+  [[nodiscard]] const Page& next_page(PageId id);
 
   client::PageStream pages_;
   std::deque<Expected> expected_;
   std::vector<protocol::PageReply> arrived_;
   std::size_t next_ = 0;
-  bool damaged_ = false;  // From then on each object is read by itself, and fails by itself.
+  bool given_up_ = false;
 };
 
 }  // namespace strake::api

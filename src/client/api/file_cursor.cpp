@@ -20,20 +20,26 @@ const Entry* FileCursor::next() {
       step_ = std::move(*step);
       index_ = 0;
     }
-    std::optional object = step_.page[index_++];
-    entry_ = {object_id(step_.id, object->serial), object->bytes};
-    if (entry_.id <= after_) continue;
-    const bool changed = began_.has_changed(entry_.id);
-    if (changed || object->kind != Kind::plain) {
-      if (changed) object = work_->find(entry_.id);
-      if (!object || object->kind == Kind::internal) continue;
-      copy_ = {};
-      copy_ = object->kind == Kind::stub ? read_large(*object) : Buffer::copy(object->bytes);
-      entry_.bytes = copy_.bytes();
-    }
-    work_->note_read(entry_.id, *object);
-    return &entry_;
+    const bool visits = load(step_.page[index_]);
+    ++index_;
+    if (visits) return &entry_;
   }
+}
+
+bool FileCursor::load(const Object& listed) {
+  std::optional object = listed;
+  entry_ = {object_id(step_.id, listed.serial), listed.bytes};
+  if (entry_.id <= after_) return false;
+  const bool changed = began_.has_changed(entry_.id);
+  if (changed || object->kind != Kind::plain) {
+    if (changed) object = work_->find(entry_.id);
+    if (!object || object->kind == Kind::internal) return false;
+    copy_ = {};
+    copy_ = object->kind == Kind::stub ? read_large(*object) : Buffer::copy(object->bytes);
+    entry_.bytes = copy_.bytes();
+  }
+  work_->note_read(entry_.id, *object);
+  return true;
 }
 
 Buffer FileCursor::read_large(const Object& stub) {

@@ -14,10 +14,12 @@ class FileCursor {
   FileCursor(const FileCursor&) = delete;
   FileCursor& operator=(const FileCursor&) = delete;
 
-  // Null at the end. The entry lasts until the next call.
+  // Null at the end. The entry lasts until the next call. If it throws an Error, it has not moved.
   [[nodiscard]] const Entry* next();
 
  private:
+  // Fills `entry_`, unless the scan leaves the object out.
+  [[nodiscard]] bool load(const Object& listed);
   [[nodiscard]] Buffer read_large(const Object& stub);
 
   client::Work* work_;

@@ -26,7 +26,7 @@ template <class Step>
 auto on_behalf_of(client::Work& view, Step step) {
   const auto fail = [&](protocol::Cause cause, const Error& error) {
     const auto lock = view.participant().lock();
-    view.participant().footprint().fail({cause, error.what()});
+    view.participant().fail({cause, error.what()});
     view.participant().raise_failure();
   };
   try {

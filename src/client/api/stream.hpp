@@ -3,7 +3,8 @@
 
 namespace strake::api {
 
-// A scan's cursor, which belongs to the attempt so that it never outlives the transaction.
+// A scan's cursor, which belongs to the attempt so that it never outlives the transaction. A step
+// that throws an Error must leave the cursor where it was.
 template <class T, class Cursor>
 class Stream final : public Scan<T>::Source {
  public:
@@ -19,7 +20,7 @@ class Stream final : public Scan<T>::Source {
   }
 
   const T* next() override {
-    std::ignore = attempt_->open();
+    attempt_->repeat_failure();
     if (lost_place_) throw Misuse("this scan lost its place when memory ran out: begin another");
     try {
       return cursor_->next();

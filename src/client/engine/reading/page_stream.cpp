@@ -23,7 +23,7 @@ std::vector<protocol::PageReply> PageStream::next() {
   if (asked_.empty()) return {};
   auto pages = await(lock, asked_.front());
   asked_.pop_front();
-  read_ahead();
+  read_ahead();  // The lock has been held since await() found it sound, so this cannot fail.
   return pages;
 }
 
@@ -33,8 +33,7 @@ std::vector<protocol::PageReply> PageStream::await(Participant::Lock& lock, Batc
     ask_for(batch);
     participant_.await(lock, *batch.call);  // A transaction is overruled only once.
   }
-  auto pages = std::move(expect<protocol::Pages>(*batch.call->reply).pages);
-  window_.note(batch.call->answered - batch.call->sent, awaited);
+  auto& pages = expect<protocol::Pages>(*batch.call->reply).pages;
   std::size_t bytes = 0;
   for (const protocol::PageReply& page : pages) {
     if (!page.covers.is_all() && !(since_ && page.covers.empty())) {
@@ -42,9 +41,10 @@ std::vector<protocol::PageReply> PageStream::await(Participant::Lock& lock, Batc
     }
     bytes += page.content.size();
   }
+  window_.note(batch.call->answered - batch.call->sent, awaited);
   last_page_bytes_ = bytes / pages.size();
   if (keeps_) reader_.keep_if_room(pages);
-  return pages;
+  return std::move(pages);
 }
 
 void PageStream::read_ahead() {

@@ -24,7 +24,7 @@ class PageStream {
 
   // Adds to its end. `page_bytes` is about what each holds.
   void push(PageRun pages, std::size_t page_bytes);
-  // The next few pages, or none at the end.
+  // The next few pages, or none at the end. If it throws an Error, it has not moved.
   [[nodiscard]] std::vector<protocol::PageReply> next();
 
  private:

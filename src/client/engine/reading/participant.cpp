@@ -43,6 +43,8 @@ Participant::Participant(Client& client, std::optional<protocol::Begin> begin)
   if (begin) footprint_.begin = std::move(*begin);
   footprint_.begin.round_trip = client.pace_.round_trip();
   is_view_ ? footprint_.seen.swap(client.spare_seen_) : footprint_.holds.swap(client.spare_holds_);
+  is_view_ ? footprint_.seen.reserve(session.usual_pages())
+           : footprint_.holds.reserve(session.usual_pages());
   session.attach(footprint_);
   attached_ = true;
   client.contain([&]() STRAKE_REQUIRES(client_mutex) { client.plan_ticks(); });
@@ -90,14 +92,27 @@ Client::Current* Participant::current() {
 
 void Participant::raise_failure() {
   client_mutex.assume_held();
-  if (footprint_.failure && may_rejoin()) rejoin();
-  failure_raised_ = footprint_.failure.has_value();
+  if (footprint_.failure) {
+    Patience patience(client_.deadline());
+    raise_failure(patience);
+  }
+}
+
+void Participant::raise_failure(Patience& patience) {
+  if (may_rejoin()) rejoin(patience);
   if (!footprint_.failure) return;
+  lasting_.reset();
+  failure_raised_ = true;
   // Its session ended before the connection knew why.
   if (client_.went_back_ && footprint_.failure->cause == protocol::Cause::unavailable) {
     client_.raise_if_barred();
   }
   reword_(*footprint_.failure).raise();
+}
+
+void Participant::fail(const protocol::Failure& why) {
+  lasting_.reset();
+  footprint_.fail(why);
 }
 
 ClaimedObjects::State Participant::state() const {
@@ -166,33 +181,21 @@ void Participant::join(const protocol::SnapshotName& name) {
   std::ignore = expect<protocol::Done>(await(lock, *call));
 }
 
-std::uint32_t Participant::join(const Revision& revision) {
-  Lock lock(client_.mutex_);
-  raise_failure();
-  footprint_.known = true;
-  const auto call =
-      ask(protocol::RevisionRequest(protocol::JoinRevision{footprint_.key, revision}));
-  const auto [commit, id] = expect<protocol::Joined>(await(lock, *call));
-  footprint_.snapshot = commit;
-  lasting_ = std::make_unique<Lasting>(Lasting{{revision.name, id}, client_.counters_.restores});
-  return id;
-}
-
 protocol::Differences Participant::compare(Participant& from, protocol::Compare request) {
   Lock lock(client_.mutex_);
   request.from = from.footprint_.key;
   request.to = footprint_.key;
-  for (;;) {
+  for (Patience patience(client_.deadline());;) {
     do {
-      raise_failure();
-      from.raise_failure();  // This one's session may end again while it waits.
+      raise_failure(patience);
+      from.raise_failure(patience);  // This one's session may end again while it waits.
     } while (footprint_.failure);
     const auto call = client_.ask(protocol::RevisionRequest(request), &footprint_);
-    const bool came = from.answered(lock, *call);
+    const bool came = from.answered(lock, *call, patience);
     if (call->lost && may_rejoin() && from.may_rejoin()) continue;
     // A refusal does not say which has expired, so the caller decides whether this one has failed.
-    protocol::Reply& reply = from.take_reply(lock, *call, came);
-    raise_failure();
+    protocol::Reply& reply = from.take_reply(lock, *call, came, patience);
+    raise_failure(patience);
     return std::move(expect<protocol::Differences>(reply));
   }
 }
@@ -206,8 +209,13 @@ std::shared_ptr<Call> Participant::ask(protocol::Request request) {
 }
 
 bool Participant::answered(Lock& lock, Call& call) {
+  Patience patience(client_.deadline());
+  return answered(lock, call, patience);
+}
+
+bool Participant::answered(Lock& lock, Call& call, Patience& patience) {
   const Time began = client_.now();
-  const bool came = client_.await(lock, call);
+  const bool came = client_.await(lock, call, patience);
   // The server may be well into a commit before this thread begins to wait.
   call.parts.empty() ? waits_.add_reading(client_.now() - began)
                      : waits_.add_committing(client_.now() - std::min(began, call.sent));
@@ -227,12 +235,13 @@ void Participant::fail_unanswered() {
 }
 
 protocol::Reply& Participant::await(Lock& lock, Call& call) {
-  bool came = answered(lock, call);
-  while (!came && ask_again(call)) came = answered(lock, call);
-  return take_reply(lock, call, came);
+  Patience patience(client_.deadline());
+  bool came = answered(lock, call, patience);
+  while (!came && ask_again(call, patience)) came = answered(lock, call, patience);
+  return take_reply(lock, call, came, patience);
 }
 
-protocol::Reply& Participant::take_reply(Lock& lock, Call& call, bool came) {
+protocol::Reply& Participant::take_reply(Lock& lock, Call& call, bool came, Patience& patience) {
   // An interrupted caller drops its result, so the transaction fails even if the reply came.
   if (!came || client_.link_->interrupted()) {
     lasting_.reset();
@@ -240,7 +249,7 @@ protocol::Reply& Participant::take_reply(Lock& lock, Call& call, bool came) {
   } else if (const auto* failure = std::get_if<protocol::Failure>(&*call.reply)) {
     if (fails_transaction(failure->cause)) footprint_.fail(*failure);
   }
-  raise_failure();
+  raise_failure(patience);
   fetch_withheld(lock, call);
   return *call.reply;
 }

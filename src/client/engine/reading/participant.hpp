@@ -55,8 +55,11 @@ class Participant {
   [[nodiscard]] Footprint& footprint() { return footprint_; }
   // The session that it belongs to, unless that has ended.
   [[nodiscard]] Client::Current* current() STRAKE_REQUIRES(client_mutex);
-  // A view of a revision whose session has ended first waits for another, without the lock.
+  // A view of a revision whose session has ended first waits for another, without the lock. Once
+  // this has thrown, it always does.
   void raise_failure();
+  // For good, even a view of a revision.
+  void fail(const protocol::Failure& why) STRAKE_REQUIRES(client_mutex);
   // A state in which all that it has read is current. It must not have failed.
   [[nodiscard]] ClaimedObjects::State state() const STRAKE_REQUIRES(client_mutex);
   // Makes the transaction known to the server, if it is not yet. It must not have failed.
@@ -88,11 +91,17 @@ class Participant {
   };
 
   [[nodiscard]] bool may_rejoin() STRAKE_REQUIRES(client_mutex);
-  void rejoin() STRAKE_REQUIRES(client_mutex);
-  void rejoin(Lock& lock) STRAKE_REQUIRES(client_mutex);
+  // These three leave the view sound or failed.
+  void ask_to_join(Lock& lock, Patience& patience) STRAKE_REQUIRES(client_mutex);
+  void rejoin(Patience& patience) STRAKE_REQUIRES(client_mutex);
+  void rejoin(Lock& lock, Patience& patience) STRAKE_REQUIRES(client_mutex);
   // If the call was lost with a session, asks again in the next. Says whether it did.
-  [[nodiscard]] bool ask_again(Call& call) STRAKE_REQUIRES(client_mutex);
-  protocol::Reply& take_reply(Lock& lock, Call& call, bool came) STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] bool ask_again(Call& call, Patience& patience) STRAKE_REQUIRES(client_mutex);
+  void raise_failure(Patience& patience) STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] bool answered(Lock& lock, Call& call, Patience& patience)
+      STRAKE_REQUIRES(client_mutex);
+  protocol::Reply& take_reply(Lock& lock, Call& call, bool came, Patience& patience)
+      STRAKE_REQUIRES(client_mutex);
   void fetch_withheld(Lock& lock, Call& call) STRAKE_REQUIRES(client_mutex);
 
   Client& client_;

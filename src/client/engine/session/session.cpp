@@ -88,10 +88,10 @@ void Session::fail_all(const Failure& why) {
   for (Footprint* footprint : open_) footprint->fail(why);
 }
 
+std::size_t Session::usual_pages() const { return std::max(usual_pages_, least_usual_pages); }
+
 void Session::attach(Footprint& footprint) {
   footprint.first_exchange = sent_ + 1;
-  const std::size_t room = std::max(usual_pages_, least_usual_pages);
-  footprint.locking ? footprint.holds.reserve(room) : footprint.seen.reserve(room);
   open_.push_back(&footprint);
 }
 

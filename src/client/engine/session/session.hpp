@@ -61,6 +61,8 @@ class Session {
   // The same, leaving the cache as it is.
   void fail_all(const protocol::Failure& why);
 
+  // Room for as many as the last transactions used saves a new one's rehashing.
+  [[nodiscard]] std::size_t usual_pages() const;
   void attach(Footprint& footprint);
   // `ended` is false if the server has forgotten it already.
   void detach(Footprint& footprint, bool ended);
@@ -210,8 +212,8 @@ class Session {
   HashMap<protocol::MessageNumber, std::shared_ptr<Call>> calls_;
   std::size_t commits_ = 0;  // Among those.
   std::vector<Footprint*> open_;
-  std::size_t usual_pages_ = 0;  // Room for as many as the last ones used saves rehashing.
-  std::size_t news_ = 0;         // Since the last message.
+  std::size_t usual_pages_ = 0;
+  std::size_t news_ = 0;  // Since the last message.
   std::vector<protocol::Key> ended_;
   HashMap<PageId, std::uint32_t> committing_;  // C9: not trusted until the outcome is known.
 };

@@ -66,10 +66,14 @@ std::optional<PageScan::Step> PageScan::next() {
       if (preview_) preview_(reply.page, reply.content);
     }
   }
-  protocol::PageReply& reply = arrived_[next_++];
-  if (reply.covers.empty()) return Step{reply.page, Page(), /*changed=*/false};
-  work_.reader_.scanning(reply.page, reply.content);
-  return Step{reply.page, work_.with_changes(reply.page, std::move(reply.content))};
+  protocol::PageReply& reply = arrived_[next_];
+  Step step{reply.page, Page(), /*changed=*/!reply.covers.empty()};
+  if (step.changed) {
+    work_.reader_.scanning(reply.page, reply.content);
+    step.page = work_.with_changes(reply.page, reply.content);
+  }
+  arrived_[next_++].content = {};
+  return step;
 }
 
 std::vector<PageRun> pages_changed_since(Work& view, CommitNumber since, std::uint64_t begin,
