@@ -4,6 +4,7 @@
 #include "base/steps.hpp"
 #include "core/sessions/proofs.hpp"
 #include "sim/checkers.hpp"
+#include "sim/owner_checker.hpp"
 #include "sim/wait_checker.hpp"
 
 namespace strake::sim {
@@ -121,6 +122,7 @@ void ServerProcess::check_locks(const core::Parts& core, Time now) {
 void ServerProcess::serve(bool on_standby) {
   options_.core.on_standby = on_standby;
   if (options_.checks_locks) {
+    if (const auto breach = check_owners(*store_)) end(Exit::halted, *breach);
     checkers_ = std::make_shared<Checkers>();
     options_.core.inspect = std::bind_front(&ServerProcess::check_locks, this);
   }

@@ -31,6 +31,8 @@ TEST(OwnersOfPages, ACheckpointTakesOnlyTheExtentsThatChanged) {
   obey(*owners, {300, {Owner::Kind::upload, 7}});
   obey(*owners, {3 * extent_pages + 1, {Owner::Kind::chunk, object_id(300, record_serial)}});
   const PageOwners::Changes first = owners->changes_after(0);
+  std::vector<ExtentOwners> saved;
+  for (const ExtentIndex index : first.extents) saved.push_back(owners->of_extent(index));
   obey(*owners, {300, {Owner::Kind::published, a_stub}});
   obey(*owners, {3 * extent_pages + 1, {Owner::Kind::nobody, 0}});
   const PageOwners::Changes second = owners->changes_after(first.through);
@@ -38,9 +40,9 @@ TEST(OwnersOfPages, ACheckpointTakesOnlyTheExtentsThatChanged) {
 
   const auto restarted = with_a_file();
   restarted->note_extent(3, {chunk_file, 2});
-  for (const ExtentOwners& saved : first.extents) restarted->restore(saved);
+  for (const ExtentOwners& of_extent : saved) restarted->restore(of_extent);
   EXPECT_EQ(restarted->resource_of(3 * extent_pages + 1), (Resource{Resource::Kind::upload, 7}));
-  for (const ExtentOwners& saved : second.extents) restarted->restore(saved);
+  for (const ExtentIndex index : second.extents) restarted->restore(owners->of_extent(index));
   EXPECT_EQ(restarted->resource_of(3 * extent_pages + 1), of_parts);
 }
 

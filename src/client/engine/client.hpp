@@ -68,7 +68,8 @@ class Client final : private Link::Listener {
   // An administrator's. See protocol/rights.hpp.
   [[nodiscard]] protocol::GrantsChanged change_grants(GrantChange change);
   [[nodiscard]] Grants grants();
-  [[nodiscard]] protocol::Owners owners(bool known);
+  // Asks for a range of extents at a time, and gives `each` every answer.
+  void list_owners(protocol::AskOwners wanted, const std::function<void(protocol::Owners)>& each);
   // For an administrator. Throws Denied or NotFound.
   void end(protocol::End what);
 

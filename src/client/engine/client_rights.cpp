@@ -14,9 +14,15 @@ Grants Client::grants() {
   return insist<Grants>(lock, protocol::RightsRequest(protocol::ListGrants{}));
 }
 
-protocol::Owners Client::owners(bool known) {
-  Lock lock(mutex_);
-  return insist<protocol::Owners>(lock, protocol::RightsRequest(protocol::AskOwners{known}));
+void Client::list_owners(protocol::AskOwners wanted,
+                         const std::function<void(protocol::Owners)>& each) {
+  for (wanted.first.value = 0; wanted.first.value;) {
+    Lock lock(mutex_);
+    auto some = insist<protocol::Owners>(lock, protocol::RightsRequest(wanted));
+    lock.unlock();
+    wanted.first = some.next;
+    each(std::move(some));
+  }
 }
 
 }  // namespace strake::client

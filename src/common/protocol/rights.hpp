@@ -1,4 +1,5 @@
 #pragma once
+#include "base/additions.hpp"
 #include "model/grants.hpp"
 #include "model/owner.hpp"
 
@@ -15,6 +16,10 @@ struct ListGrants {};  // Answered by Grants.
 // Answered by Owners.
 struct AskOwners {
   bool known = false;  // For a backup. Otherwise it wants the pages that lack one.
+  // The answer covers some extents from this one on. Without it, as in release 0.5.0, it covers
+  // all.
+  Skippable<ExtentIndex> first{};
+  Skippable<bool> again{};  // It also wants the pages that a survey has left to nobody.
 };
 
 using RightsRequest = std::variant<ChangeGrants, ListGrants, AskOwners>;
@@ -26,7 +31,8 @@ struct GrantsChanged {
 
 struct Owners {
   std::vector<ExtentOwners> known;
-  std::vector<PageRun> unknown;  // Of trees and chunks, that have been written.
+  std::vector<PageRun> unknown;   // Of trees and chunks, that have been written.
+  Skippable<ExtentIndex> next{};  // Where to go on, if there is more.
 };
 
 }  // namespace strake::protocol

@@ -37,7 +37,8 @@ BackupReader::BackupReader(const std::filesystem::path& folder) : folder_(open_b
   if (auto listed = file.next<std::vector<UnsavedRevision>>()) left_out_ = std::move(*listed);
   if (auto listed = file.next<std::vector<RevisionExpiry>>()) expiries_ = std::move(*listed);
   trail_end_ = file.next<RecordPoint>();
-  while (auto listed = file.next<ExtentOwners>()) owners_.push_back(std::move(*listed));
+  if (trail_end_) owners_begin_ = file.end();
+  read_owners([](const ExtentOwners& /*checked*/) {});
   if (!manifest || !manifest->inventory.credentials || has_epoch != epoch_.has_value() ||
       !std::ranges::is_sorted(revisions_, {}, &SavedRevision::page_files) ||
       (!revisions_.empty() && revisions_.back().page_files > manifest->page_files.size())) {
@@ -77,6 +78,14 @@ void BackupReader::read_pages(const std::function<void(const PageRecord&)>& each
     reached(revision.record);
   }
   read_up_to(manifest_.page_files.size());
+}
+
+void BackupReader::read_owners(const std::function<void(ExtentOwners)>& each) const {
+  if (!owners_begin_) return;
+  RecordReader file(folder_, manifest_name, manifest_kind);
+  file.read_ahead();
+  file.skip_to(*owners_begin_);
+  while (auto of_extent = file.next<ExtentOwners>()) each(std::move(*of_extent));
 }
 
 void BackupReader::read_trail(const std::function<void(const trail::Listing&)>& each) const {

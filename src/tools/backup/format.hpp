@@ -60,13 +60,14 @@ class BackupReader {
   [[nodiscard]] bool dated_by_server() const { return epoch_.has_value(); }
   [[nodiscard]] const std::vector<UnsavedRevision>& left_out() const { return left_out_; }
   [[nodiscard]] const std::vector<RevisionExpiry>& expiries() const { return expiries_; }
-  [[nodiscard]] const std::vector<ExtentOwners>& owners() const { return owners_; }
   // Gives the pages of each revision in turn, followed by its record, and then those of the
   // backup's state. For the first of these it gives all that are not empty, and for the others
   // those that replace earlier ones.
   void read_pages(const std::function<void(const PageRecord&)>& each,
                   const std::function<void(const RevisionRecord&)>& reached,
                   const OnProgress& progress) const;
+  // They are those of some time after the backup's state.
+  void read_owners(const std::function<void(ExtentOwners)>& each) const;
   void read_trail(const std::function<void(const trail::Listing&)>& each) const;
 
  private:
@@ -77,7 +78,7 @@ class BackupReader {
   std::vector<UnsavedRevision> left_out_;
   std::vector<RevisionExpiry> expiries_;
   std::optional<RecordPoint> trail_end_;
-  std::vector<ExtentOwners> owners_;
+  std::optional<RecordPoint> owners_begin_;  // In the manifest.
 };
 
 }  // namespace strake::backup

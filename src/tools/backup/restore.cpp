@@ -52,6 +52,7 @@ class Restorer {
       importer.reset();
     };
     const auto copy = [&](const PageRecord& record) {
+      note_upload(record);
       if (importer) return importer->add(record.page, record.image);
       if (std::exchange(previous, record.page) > record.page) commit();  // Redo's pages ascend.
       redo.clear(record.page);
@@ -71,17 +72,22 @@ class Restorer {
     end_state();
   }
 
-  // The backup may know the owners of pages that were handed out after its state.
+  // The backup may know of pages that were handed out after its state, and of uploads that were
+  // published after it. Their uploaders' sessions are over, so any administrator may sweep those.
   void copy_owners(const BackupReader& backup) {
     RedoBuilder redo;
-    for (const auto& [extent, owners] : backup.owners()) {
-      for (PageId place = 0; place < owners.size(); ++place) {
-        const OwnerOrder order{extent * extent_pages + place, owners[place]};
-        if (order.owner.is_known() && issued(extents_, object_id(order.page, 0)))
-          add_order(redo, order);
+    backup.read_owners([&](ExtentOwners saved) {
+      for (PageId page = saved.extent * extent_pages; Owner & owner : saved.owners) {
+        if (owner.kind() == Owner::Kind::published && uploads_.contains(page)) {
+          owner = {Owner::Kind::upload, 0};
+        }
+        if (owner.is_known() && issued(extents_, object_id(page, 0)))
+          add_order(redo, {page, owner});
+        ++page;
       }
+      trail_.take(saved);
       if (redo.size() >= commit_bytes) database_.commit(std::array{redo.finish()});
-    }
+    });
     if (redo.size() > 0) database_.commit(std::array{redo.finish()});
   }
 
@@ -175,6 +181,15 @@ class Restorer {
  private:
   [[nodiscard]] bool arrived() const { return until_ == reached_.commit; }
 
+  void note_upload(const PageRecord& record) {
+    if (extents_.at(extent_of(record.page)).file != chunk_file) return;
+    if (record.image.find(record_serial)) {
+      uploads_.insert(record.page);
+    } else {
+      uploads_.erase(record.page);
+    }
+  }
+
   void complete(const Credentials& credentials, const Predecessors& predecessors) {
     trail_.finish(database_.first_position(credentials.accounts));
     database_.finish(credentials, predecessors);
@@ -246,6 +261,7 @@ class Restorer {
   std::optional<Accounts> accounts_;  // What later changes have left of those.
   Predecessors predecessors_;
   std::vector<Extent> extents_;
+  HashSet<PageId> uploads_;  // The pages of the backup's state that have an upload's record.
   NewDatabase database_;
   OversizedPages oversized_{database_};
   RestoredTrail trail_{database_.disk()};

@@ -22,7 +22,6 @@ void RestoredTrail::copy(const BackupReader& backup) {
     if (unsaved_ >= restored_entries_per_save) save();
   });
   trail_.continue_at({state.history, state.commit});
-  for (const ExtentOwners& owners : backup.owners()) owners_.restore(owners);
 }
 
 void RestoredTrail::take(const WholeCommit& commit) {

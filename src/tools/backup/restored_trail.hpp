@@ -13,6 +13,7 @@ class RestoredTrail {
   // Comes first.
   void copy(const BackupReader& backup);
   void take(const ExtentRecord& record) { owners_.note_extent(record.index, record.extent); }
+  void take(const ExtentOwners& saved) { owners_.restore(saved); }
   void take(const WholeCommit& commit);
   void take(const AccountRecord& record) { trail_.add(record); }
   // The restored database's own entries will follow this position.

@@ -68,10 +68,12 @@ class PageFiles {
     file_->add(record);
   }
 
-  [[nodiscard]] std::vector<RecordPoint> finish() {
-    end();
-    return std::move(ends_);
+  [[nodiscard]] std::vector<RecordPoint> ends() const {
+    std::vector<RecordPoint> all = ends_;
+    all.push_back(file_->end());
+    return all;
   }
+  void finish() { end(); }
 
  private:
   void begin() { file_ = folder_.make_file(page_file_name(ends_.size()), pages_kind); }
@@ -95,9 +97,7 @@ class Copier {
   // Brings every page up to the view's state, or as many as it can before it throws. Views come in
   // the order of their states.
   void copy(client::Work& view, const protocol::Inventory& state, bool of_revision = false) {
-    if (std::exchange(history_, state.history).value_or(state.history) != state.history) {
-      throw HistoryDiscarded("the database was replaced during the backup; take it again");
-    }
+    require_same_history(state);
     if (std::exchange(copied_, false)) files_.begin_next();
     done_ = total_ = 0;
     for (const Extent& extent : state.extents) total_ += extent.pages;
@@ -112,6 +112,12 @@ class Copier {
       to.end = from.end;
       laps_ += from.end == all_pages ? 1 : 0;
       stretches_.pop_front();
+    }
+  }
+
+  void require_same_history(const protocol::Inventory& state) {
+    if (std::exchange(history_, state.history).value_or(state.history) != state.history) {
+      throw HistoryDiscarded("the database was replaced during the backup; take it again");
     }
   }
 
@@ -161,7 +167,8 @@ class Copier {
   void pace(std::size_t bytes) {
     if (pacer_) pacer_->after(bytes);
   }
-  [[nodiscard]] std::vector<RecordPoint> finish() { return files_.finish(); }
+  [[nodiscard]] std::vector<RecordPoint> ends() const { return files_.ends(); }
+  void finish() { files_.finish(); }
 
  private:
   // Pages that the backup has as they were at one commit.
@@ -245,21 +252,25 @@ Taken take_in(client::Client& primary, client::Client& client, Copier& copier, T
   Manifest manifest{view.inventory(/*credentials=*/true)};
   const protocol::BackupDate date = view.note_backup(protocol::BackupStage::begun);
   manifest.taken = date.time;
-  const std::vector<ExtentOwners> owners = client.owners(/*known=*/true).known;
   copier.copy_revisions(client, manifest.inventory.commit);
   copier.despite_bad_reads([&] { copier.copy(view, manifest.inventory); });
   trail.copy_through(manifest.inventory, std::bind_front(&Copier::pace, &copier));
-  manifest.page_files = copier.finish();
-  const RecordPoint trail_end = trail.finish();
+  manifest.page_files = copier.ends();
 
+  folder.directory().remove(draft_of(manifest_name));  // Of a try that lost its server.
   RecordWriter file = folder.make_file(draft_of(manifest_name), manifest_kind);
   file.add(manifest);
   file.add(date.epoch);
   file.add(copier.revisions());
   file.add(copier.left_out());
   file.add(copier.expiries());
-  file.add(trail_end);
-  for (const ExtentOwners& of_extent : owners) file.add(of_extent);
+  file.add(trail.end());
+  client.list_owners({.known = true}, [&](const protocol::Owners& some) {
+    for (const ExtentOwners& of_extent : some.known) file.add(of_extent);
+  });
+  copier.require_same_history(client::Work(client).inventory(/*credentials=*/false));
+  copier.finish();
+  trail.finish();
   file.seal();
   // The name marks a whole backup, which no later one clears away.
   folder.expect({manifest_name});

@@ -20,10 +20,4 @@ void TrailCopier::copy_through(const protocol::Inventory& state,
     }
 }
 
-RecordPoint TrailCopier::finish() {
-  const RecordPoint end = file_.end();
-  file_.seal();
-  return end;
-}
-
 }  // namespace strake::backup

@@ -15,8 +15,8 @@ class TrailCopier {
   void copy_through(const protocol::Inventory& state, const std::function<void(std::size_t)>& pace);
   // In words.
   [[nodiscard]] const std::vector<std::string>& gaps() const { return gaps_; }
-  // Gives where the file ends.
-  [[nodiscard]] RecordPoint finish();
+  [[nodiscard]] RecordPoint end() const { return file_.end(); }
+  void finish() { file_.seal(); }
 
  private:
   client::Client& client_;

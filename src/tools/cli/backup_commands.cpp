@@ -12,6 +12,7 @@
 #include "backup/verify.hpp"
 #include "cli/dump_omissions.hpp"
 #include "cli/exit_codes.hpp"
+#include "cli/owner_survey.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/streams.hpp"
 #include "dump/dump.hpp"
@@ -235,8 +236,10 @@ void put_losses_back(const Target& target) {
     write_output(fmt::format("{}: {}\n", fate, printable(finding.what)));
   };
   const auto client = open_client(target, "strake lost");
-  if (!in_many_commits(
-          [&] { return lost::put_back(*client, ProgressBar("Putting back").listener(), tell); })) {
+  const bool settled = in_many_commits(
+      [&] { return lost::put_back(*client, ProgressBar("Putting back").listener(), tell); });
+  survey_owners_again(client);  // A survey saw nothing of what was aside.
+  if (!settled) {
     throw Corrupt("some is still set aside. It is kept in case it reads again, so try again later");
   }
   write_output("Nothing is set aside\n");

@@ -103,7 +103,10 @@ std::string listing_table(const Listing& listing) {
 
 void list_sizes(const Target& target, bool json, bool survey) {
   const std::shared_ptr<client::Client> client = open_client(target, "strake ls");
-  if (survey) name_unknown_owners(client, [] {});
+  if (survey) {
+    survey_owners_again(client);
+    give_owners_to_standbys(client);
+  }
   const Listing listing = take_listing(client);
   write_output(json ? listing_json(listing) : listing_table(listing));
 }

@@ -1,7 +1,7 @@
 #include "cli/owner_survey.hpp"
 
-#include <map>
-
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
 #include <strake/errors.hpp>
 
 #include "api/catalogue.hpp"
@@ -14,14 +14,12 @@ namespace {
 
 constexpr std::size_t orders_per_commit = 4096;
 
-// A page never changes owners, so whichever state refers to it tells. No limited account has yet
-// been granted anything, so all that the states say is true.
+// A page never changes owners, so whichever state refers to it tells. A limited account can only
+// refer to pages that are its own, so all that the states say is true.
 class Survey {
  public:
-  explicit Survey(std::span<const PageRun> unknown) {
-    for (const auto [first, count] : unknown) {
-      for (PageId page = first; page - first < count; ++page) owners_.push_back({page, {}});
-    }
+  explicit Survey(std::span<const PageId> unknown) {
+    for (const PageId page : unknown) owners_.push_back({page, {}});
   }
 
   // It reads only the pages that have changed since the state that it last looked at.
@@ -40,6 +38,7 @@ class Survey {
     client::PageScan scan(view, runs, seen_through_);
     while (const auto step = scan.next()) {
       if (!step->changed) continue;
+      if (!step->page.whole()) damaged_ = step->id;
       const Page page = Remnant::known_part(step->page);
       state.extents[extent_of(step->id)].file == tree_file ? note_node(step->id, page)
                                                            : note_stubs(view, step->id, page);
@@ -47,14 +46,19 @@ class Survey {
     seen_through_ = state.commit;
   }
 
-  // By ascending page.
-  [[nodiscard]] std::vector<OwnerOrder> finish() && {
+  // By ascending page. A damaged page may refer to any that was not found, so those stay unknown.
+  [[nodiscard]] std::vector<OwnerOrder> finish() {
     for (auto& [page, owner] : owners_) {
       if (const auto root = root_above(page)) owner = {Owner::Kind::tree, *root};
-      if (!owner.is_known()) owner = {Owner::Kind::nobody, 0};
+      if (!owner.is_known() && !damaged_) owner = {Owner::Kind::nobody, 0};
+    }
+    if (std::erase_if(owners_, [](OwnerOrder it) { return !it.owner.is_known(); }) == 0) {
+      damaged_.reset();
     }
     return std::move(owners_);
   }
+  // After that: a page that may have hidden an owner.
+  [[nodiscard]] std::optional<PageId> damaged() const { return damaged_; }
 
  private:
   void note_node(PageId id, const Page& page) try {
@@ -79,6 +83,7 @@ class Survey {
         const ObjectId stub = object_id(id, object.serial);
         for (const PageId list : api::Chunks::directory_in(object.bytes)) {
           note_owner(list, {Owner::Kind::list, stub});
+          if (!view.read_page(list).whole()) damaged_ = list;
         }
         const api::Chunks chunks(view, object.bytes);
         for (const PageId chunk : chunks.pages()) note_owner(chunk, {Owner::Kind::chunk, stub});
@@ -111,6 +116,7 @@ class Survey {
   HashMap<PageId, PageId> parents_;
   HashMap<PageId, PageId> donated_to_;
   std::optional<CommitNumber> seen_through_;
+  std::optional<PageId> damaged_;
 };
 
 void look_at_revision(client::Client& client, const Revision& revision, Survey& survey) try {
@@ -121,13 +127,31 @@ void look_at_revision(client::Client& client, const Revision& revision, Survey& 
   return;  // It has been dropped.
 }
 
-}  // namespace
+void commit_orders(const std::shared_ptr<client::Client>& client,
+                   std::span<const OwnerOrder> rest) {
+  while (!rest.empty()) {
+    const auto some = rest.first(std::min(rest.size(), orders_per_commit));
+    const auto name_owners = [&](const auto& attempt) {
+      for (const OwnerOrder order : some) attempt->open().work.name_owner(order);
+    };
+    api::run_update(client, name_owners, {.label = "naming the owners of pages"});
+    rest = rest.subspan(some.size());
+  }
+}
 
-void name_unknown_owners(const std::shared_ptr<client::Client>& client,
-                         const std::function<void()>& begin) {
-  const std::vector<PageRun> unknown = client->owners(/*known=*/false).unknown;
-  if (unknown.empty()) return;
-  begin();
+std::vector<PageId> pages_without_owner(client::Client& client, bool again) {
+  std::vector<PageId> pages;
+  client.list_owners({.again = {again}}, [&](const protocol::Owners& some) {
+    for (const auto [first, count] : some.unknown) {
+      for (PageId page = first; page - first < count; ++page) pages.push_back(page);
+    }
+  });
+  std::ranges::sort(pages);  // A record may come with chunks of several ranges.
+  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  return pages;
+}
+
+void find_owners(const std::shared_ptr<client::Client>& client, std::span<const PageId> unknown) {
   Survey survey(unknown);
   // The present state is chosen first. So a revision that is not listed is of a later one, and
   // refers to no such page that this does not. Asking for the credentials holds it as a backup's
@@ -139,15 +163,44 @@ void name_unknown_owners(const std::shared_ptr<client::Client>& client,
   }
   survey.look_at(present);
 
-  const std::vector<OwnerOrder> orders = std::move(survey).finish();
-  for (std::span rest(orders); !rest.empty();) {
-    const auto some = rest.first(std::min(rest.size(), orders_per_commit));
-    const auto name_owners = [&](const auto& attempt) {
-      for (const OwnerOrder order : some) attempt->open().work.name_owner(order);
-    };
-    api::run_update(client, name_owners, {.label = "naming the owners of pages"});
-    rest = rest.subspan(some.size());
+  commit_orders(client, survey.finish());
+  if (const auto page = survey.damaged()) {
+    throw Corrupt(fmt::format(
+        "page {} is damaged, so some indexes or large objects cannot be traced to their owners. "
+        "Deal with what `strake lost` lists, and run this again",
+        *page));
   }
+}
+
+}  // namespace
+
+void name_unknown_owners(const std::shared_ptr<client::Client>& client,
+                         const std::function<void()>& begin) {
+  const std::vector<PageId> unknown = pages_without_owner(*client, /*again=*/false);
+  if (unknown.empty()) return;
+  begin();
+  find_owners(client, unknown);
+}
+
+void survey_owners_again(const std::shared_ptr<client::Client>& client) {
+  const std::vector<PageId> unknown = pages_without_owner(*client, /*again=*/true);
+  if (!unknown.empty()) find_owners(client, unknown);
+}
+
+void give_owners_to_standbys(const std::shared_ptr<client::Client>& client) {
+  if (!nlohmann::json::parse(client->status_json()).contains("cluster")) return;
+  client->list_owners({.known = true}, [&](const protocol::Owners& some) {
+    std::vector<OwnerOrder> orders;
+    for (const auto& [extent, owners] : some.known) {
+      for (PageId page = extent * extent_pages; const Owner owner : owners) {
+        // An upload may be published meanwhile, and that names its owner anyway.
+        if (owner.is_known() && owner.kind() != Owner::Kind::upload)
+          orders.push_back({page, owner});
+        ++page;
+      }
+    }
+    commit_orders(client, orders);
+  });
 }
 
 }  // namespace strake::cli

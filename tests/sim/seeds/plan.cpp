@@ -96,6 +96,7 @@ void strain_claims(Dice& dice, Plan& plan) {
 // Lower seeds keep the histories that bugs were found with.
 constexpr std::uint64_t first_seed_with_long_keys = 800;
 constexpr std::uint64_t first_seed_with_crates = 900;
+constexpr std::uint64_t first_seed_with_a_quarry = 1000;
 
 // A phantom needs a leaf to split or merge while an update that found a key absent there is open.
 void strain_index(Dice& dice, Plan& plan) {
@@ -168,6 +169,10 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
   if (seed >= first_seed_with_crates && seed % 16 == 6) {
     plan.shape.shelf = calls.scale(30, 70);
     plan.shape.crates = true;
+  }
+  if (seed >= first_seed_with_a_quarry && seed % 32 == 13) {
+    plan.has_quarry = true;
+    plan.faults.push_back(Fault::crash_server);
   }
   // The shortest round trips are a fraction of the longest, so this makes some clients far.
   Dice spare = dice;

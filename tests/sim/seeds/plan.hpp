@@ -43,6 +43,7 @@ struct Plan {
   unsigned most_threads = 0;         // In each.
   unsigned transactions = 0;         // In all, while faults last.
   bool reads_from_standbys = false;  // Each process then has a second connection.
+  bool has_quarry = false;           // Extents are then handed out fast, and checkpoints are slow.
   Ending ending = Ending::none;
 };
 

@@ -2,6 +2,7 @@
 
 #include "history/succession.hpp"
 #include "sim/leftovers.hpp"
+#include "sim/seeds/quarry.hpp"
 #include "sim/seeds/saboteur.hpp"
 #include "sim/seeds/trail_audit.hpp"
 #include "sim/seeds/vault.hpp"
@@ -64,6 +65,7 @@ class Run {
     world_.scheduler().longest_preemption = plan_.longest_preemption;
     server_.slowest_disk_operation = plan_.slowest_disk;
     for (unsigned i = 0; i < plan_.clients; ++i) crew_.hire();
+    if (plan_.has_quarry) start_quarry(world_, crew_);
     saboteur_.run();
     if (!crew_.finish()) complain("a client hangs though the faults are over");
     if (!saboteur_.failed_page_reads()) return;

@@ -146,6 +146,9 @@ bool Saboteur::before_disk(const SimDisk::Operation& operation) {
     scheduler.sleep(dice_.scale(200ms, 3s));
     --unmended_;
   }
+  if (plan_.has_quarry && operation.name.starts_with("state/journal") && dice_.percent(30)) {
+    scheduler.sleep(dice_.scale(10ms, 200ms));
+  }
   if (strikes(crash_in_)) world_.server().crash(any_crash(dice_));
   if (operation.kind != SimDisk::Operation::Kind::read || operation.name != "pages/images") {
     return strikes(fail_in_);

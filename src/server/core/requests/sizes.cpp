@@ -23,8 +23,9 @@ std::vector<protocol::Size> add_up(Store& store, ExtentIndex first,
     for (PageId page = begin; page - begin < extent.pages; ++page) {
       const std::size_t bytes = bytes_of_page(store, page);
       if (bytes == 0) continue;
+      const Owner owner = store.owners().owner_of(store.owners().deciding_page(page));
       // What an earlier format left to nobody is the chunks of its unfinished uploads.
-      const Resource resource = store.owners().owner_of(page).kind() == Owner::Kind::nobody
+      const Resource resource = owner.kind() == Owner::Kind::nobody
                                     ? Resource{Resource::Kind::upload}
                                     : store.owners().resource_of(page);
       protocol::Size& sum = sums[resource];

@@ -78,7 +78,9 @@ std::optional<std::string> CatalogueNames::find(Resource resource) const {
 
 std::string CatalogueNames::describe(Resource resource) {
   using enum Resource::Kind;
-  if (resource.kind == none) return "a page that belongs to no file or index";
+  if (resource.kind == none)
+    return "a page that belongs to no file or index. If it should, ask an administrator for "
+           "`strake ls --survey`";
   if (resource.kind == upload) return "another account's upload";
   if (resource.kind == tree && resource.id < system_pages) return "the database's catalogue";
   auto name = find(resource);

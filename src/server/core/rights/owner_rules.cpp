@@ -20,11 +20,13 @@ bool suits_page(OwnerOrder order, const SpaceMap& space) {
   return file == (owner.kind() == Owner::Kind::tree ? tree_file : chunk_file);
 }
 
-bool may_replace(Owner present, Owner named) {
+bool may_name(OwnerOrder order, const storage::PageOwners& owners) {
   using enum Owner::Kind;
-  if (!present.is_known() || present == named) return true;
-  if (present.kind() == nobody || named.kind() == nobody) return true;
-  return present.kind() == upload && named.kind() == published;
+  const Owner present = owners.owner_of(order.page);
+  if (present == order.owner || order.owner.kind() == nobody) return true;
+  const Owner deciding = owners.owner_of(owners.deciding_page(order.page));
+  if (!deciding.is_known() || deciding.kind() == nobody) return true;
+  return present.kind() == upload && order.owner.kind() == published;
 }
 
 }  // namespace
@@ -34,7 +36,7 @@ std::optional<Failure> refusal_of_owners(std::span<const Redo> leading_parts, co
                                          const storage::PageOwners& owners) try {
   const CommitRedo commit(leading_parts, last_part, owners);
   for (const OwnerOrder order : commit.orders()) {
-    if (!suits_page(order, space) || !may_replace(owners.owner_of(order.page), order.owner)) {
+    if (!suits_page(order, space) || !may_name(order, owners)) {
       return Failure{
           Cause::misuse,
           fmt::format("the redo gives page {} an owner that it cannot have", order.page)};

@@ -52,7 +52,25 @@ Root Checkpoints::root() const {
 }
 
 CommitNumber Checkpoints::load() {
+  // Release 0.5.0 could write an extent's owners one checkpoint ahead of the extent.
+  std::map<ExtentIndex, ExtentOwners> early;
   const Overloaded load_entry{
+      [&](std::vector<ExtentOwners> all) {
+        for (ExtentOwners& saved : all) {
+          if (ledger_.has_extent(saved.extent)) {
+            ledger_.owners().restore(saved);
+          } else {
+            early[saved.extent] = std::move(saved);
+          }
+        }
+      },
+      [&](const std::vector<ExtentRecord>& records) {
+        for (const ExtentRecord& record : records) {
+          ledger_.add(record);
+          if (const auto saved = early.extract(record.index))
+            ledger_.owners().restore(saved.mapped());
+        }
+      },
       [&](const PageRuns& entry) { load_pages(entry.runs.bytes()); },
       [&](std::vector<SessionRecord> records) {
         for (SessionRecord& record : records) ledger_.restore(std::move(record));
@@ -318,10 +336,6 @@ void Checkpoints::gather_changes() {
   changed_pages_.insert(changed_pages_.end(), pages.begin(), pages.end());
   sort_unique(changed_pages_);
   if (draft_) draft_->changed.insert(draft_->changed.end(), pages.begin(), pages.end());
-
-  auto extents = ledger_.take_changed_extents();
-  extents.merge(changed_extents_);
-  changed_extents_ = std::move(extents);
 }
 
 bool Checkpoints::write_whole(Root& root, const ReplayPoint& replay) {
@@ -345,11 +359,6 @@ bool Checkpoints::write_whole_from(std::unique_ptr<Draft> draft, Root& root,
   if (!draft->changed.empty()) probe<"rows changed during a draft">();
   sort_unique(draft->changed);
   add_pages(journal, runs_of(draft->changed));
-  std::vector<ExtentRecord> extents;
-  for (const Extent& extent : ledger_.extents()) {
-    extents.push_back({static_cast<ExtentIndex>(extents.size()), extent});
-  }
-  journal.add(std::move(extents));
   for (auto some = ledger_.sessions_after({}); !some.empty();) {
     auto more = ledger_.sessions_after(some.back().key);
     journal.add(std::exchange(some, std::move(more)));
@@ -373,10 +382,6 @@ bool Checkpoints::write_changes(Root& root, const ReplayPoint& replay) {
   const auto file = open_existing(disk_, journal_file());
   JournalWriter journal(*file, root);
   add_pages(journal, runs_of(changed_pages_));
-  std::vector<ExtentRecord> extents;
-  extents.reserve(changed_extents_.size());
-  for (const auto& [index, extent] : changed_extents_) extents.push_back({index, extent});
-  journal.add(std::move(extents));
   journal.add(ledger_.accounts().between(root.replay.resume.address, replay.resume.address));
   return finish(journal, root, receipts_through_, epochs_);
 }
@@ -400,9 +405,39 @@ void Checkpoints::add_pages(JournalWriter& journal, std::span<const PageRun> run
   }
 }
 
+std::uint64_t Checkpoints::add_extents_and_owners(JournalWriter& journal, bool whole) {
+  const PageOwners& owners = ledger_.owners();
+  const auto [owned, through] = owners.changes_after(whole ? 0 : owners_through_);  // By rule 4.
+  auto changed = ledger_.take_changed_extents();
+  changed.merge(changed_extents_);
+  changed_extents_ = std::move(changed);
+
+  std::vector<ExtentRecord> extents;
+  if (whole) {
+    for (const Extent& extent : ledger_.extents()) {
+      extents.push_back({static_cast<ExtentIndex>(extents.size()), extent});
+    }
+  } else {
+    for (const auto& [index, extent] : changed_extents_) extents.push_back({index, extent});
+  }
+  journal.add(std::move(extents));
+
+  std::vector<ExtentOwners> some;
+  for (const ExtentIndex index : owned) {
+    some.push_back(owners.of_extent(index));
+    if (some.size() == owned_extents_per_entry || index == owned.back()) {
+      journal.add(std::exchange(some, {}));
+    }
+  }
+  return through;
+}
+
 // Adds what both kinds of checkpoint end with.
 bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receipts_after,
                          std::size_t first_epoch) {
+  const bool whole = root.journal_bytes == 0;
+  const std::uint64_t owners_through = add_extents_and_owners(journal, whole);
+
   const auto epochs = ledger_.epochs();
   std::vector<EpochRecord> new_epochs;
   for (std::size_t i = first_epoch; i < epochs.size(); ++i) new_epochs.push_back({i, epochs[i]});
@@ -412,16 +447,9 @@ bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receip
   if (AsideImages aside = index_.aside().list(); aside.through != 0) journal.add(std::move(aside));
   SavedRevisions revisions = index_.revisions().save();
   const CommitNumber revised = revisions.through;
-  if (revised != (root.journal_bytes == 0 ? 0 : revisions_through_)) {
+  if (revised != (whole ? 0 : revisions_through_)) {
     journal.add(std::move(revisions));
     if (auto all = index_.revisions().expiries(); !all.empty()) journal.add(std::move(all));
-  }
-
-  const auto owners = ledger_.owners().changes_after(root.journal_bytes == 0 ? 0 : owners_through_);
-  for (std::span rest(owners.extents); !rest.empty();) {
-    const auto some = rest.first(std::min(rest.size(), owned_extents_per_entry));
-    journal.add(std::vector(some.begin(), some.end()));
-    rest = rest.subspan(some.size());
   }
 
   const Receipts& receipts = ledger_.receipts();
@@ -438,7 +466,7 @@ bool Checkpoints::finish(JournalWriter& journal, Root& root, CommitNumber receip
   root.journal_bytes = *length;
   receipts_through_ = through;
   revisions_through_ = revised;
-  owners_through_ = owners.through;
+  owners_through_ = owners_through;
   epochs_ = epochs.size();
   return true;
 }

@@ -10,7 +10,8 @@ namespace strake::storage {
 //
 // 1. the page table names only durable images, and the ledger holds only forced records;
 // 2. a row says which commits its image holds, so replay applies each change once;
-// 3. a slab is freed only by a checkpoint that began after its last image was released.
+// 3. a slab is freed only by a checkpoint that began after its last image was released;
+// 4. the extents whose owners it will have are chosen before it lists the extents themselves.
 //
 // The journal and a spare file each keep room for a whole checkpoint. So on a full disk the two
 // take turns, and there is always room for the checkpoint that frees log and slabs.
@@ -107,6 +108,8 @@ class Checkpoints {
                                       const ReplayPoint& replay);
   [[nodiscard]] bool write_changes(Root& root, const ReplayPoint& replay);
   void add_pages(JournalWriter& journal, std::span<const PageRun> runs);
+  // Returns how many changes of owners the journal then has.
+  [[nodiscard]] std::uint64_t add_extents_and_owners(JournalWriter& journal, bool whole);
   [[nodiscard]] bool finish(JournalWriter& journal, Root& root, CommitNumber receipts_after,
                             std::size_t first_epoch);
 

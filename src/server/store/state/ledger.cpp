@@ -152,6 +152,11 @@ std::vector<Extent> Ledger::extents() const {
   return extents_;
 }
 
+bool Ledger::has_extent(ExtentIndex index) const {
+  const MutexLock lock(mutex_);
+  return index < extents_.size();
+}
+
 std::optional<FileId> Ledger::file_of(PageId page) const {
   const MutexLock lock(mutex_);
   const ExtentIndex index = extent_of(page);

@@ -36,7 +36,6 @@ class Ledger {
 
   void add(const Receipt& receipt);
   void add(const ExtentRecord& record);  // Throws Malformed if indexes skip.
-  void add(const ExtentOwners& saved) { owners_.restore(saved); }
   void add(const EpochRecord& record);
   void add(const LoggedTerm& term);
   void restore(SessionRecord record);  // Throws Malformed if it knows the session.
@@ -51,6 +50,7 @@ class Ledger {
   [[nodiscard]] std::vector<Epoch> epochs() const;
   [[nodiscard]] LoggedTerm term() const;
   [[nodiscard]] std::vector<Extent> extents() const;
+  [[nodiscard]] bool has_extent(ExtentIndex index) const;
   [[nodiscard]] std::optional<FileId> file_of(PageId page) const;
   [[nodiscard]] Receipts& receipts() { return receipts_; }
   [[nodiscard]] AccountHistory& accounts() { return accounts_; }

@@ -32,9 +32,7 @@ PageOwners::SystemExtent* PageOwners::system_extent(ExtentIndex index) const {
 
 void PageOwners::set(OwnerOrder order) {
   SystemExtent* extent = system_extent(extent_of(order.page));
-  // A checkpoint lists the extents before the owners, so it may lack a new one. The log that
-  // follows it has that extent, and its orders.
-  if (extent == nullptr) return;
+  if (extent == nullptr || !order.owner.is_known()) return;
   const std::size_t place = order.page % extent_pages;
   const Owner present = extent->at(place);
   // Whoever found that nothing refers to the page may have looked before it was first written.
@@ -80,20 +78,21 @@ Owner PageOwners::owner_of(PageId page) const {
 PageOwners::Changes PageOwners::changes_after(std::uint64_t through) const {
   MutexLock lock(mutex_);
   Changes changes{.through = changes_};
-  std::vector<const SystemExtent*> changed;
   for (const SystemExtent& extent : system_extents_) {
-    if (extent.changed_at > through) changed.push_back(&extent);
+    if (extent.changed_at > through) changes.extents.push_back(extent.index);
   }
-  lock.unlock();  // Commits would wait for the copying.
-  std::ranges::sort(changed, {}, &SystemExtent::index);
-  for (const SystemExtent* extent : changed) {
-    std::vector<Owner> owners(extent_pages);
-    for (std::size_t place = 0; place < extent_pages; ++place)
-      owners[place] = owner_at(*extent, place);
-    while (!owners.empty() && !owners.back().is_known()) owners.pop_back();
-    changes.extents.push_back({extent->index, std::move(owners)});
-  }
+  lock.unlock();
+  std::ranges::sort(changes.extents);
   return changes;
+}
+
+ExtentOwners PageOwners::of_extent(ExtentIndex index) const {
+  const SystemExtent* extent = system_extent(index);
+  std::vector<Owner> owners(extent != nullptr ? extent_pages : 0);
+  for (std::size_t place = 0; place < owners.size(); ++place)
+    owners[place] = owner_at(*extent, place);
+  while (!owners.empty() && !owners.back().is_known()) owners.pop_back();
+  return {index, std::move(owners)};
 }
 
 std::uint64_t PageOwners::change_count() const {

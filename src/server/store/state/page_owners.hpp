@@ -16,15 +16,16 @@ namespace strake::storage {
 // 1. It has a commit's orders before any state has that commit.
 // 2. Obeying the orders since any point once more changes nothing, so a checkpoint may be ahead of
 //    its replay point.
+// 3. An extent is noted before its owners, so a checkpoint has it before them too.
 class PageOwners {
  public:
   struct Changes {
-    std::vector<ExtentOwners> extents;
-    std::uint64_t through = 0;  // For the next call.
+    std::vector<ExtentIndex> extents;  // Ascending.
+    std::uint64_t through = 0;         // For the next call.
   };
 
   void note_extent(ExtentIndex index, const Extent& extent);
-  // These two throw Malformed for a page that is no tree's or chunk's.
+  // These two pass over pages that are no tree's or chunk's. The second may throw Malformed.
   void obey(const PageRedo& orders);
   void restore(const ExtentOwners& saved);
 
@@ -36,6 +37,11 @@ class PageOwners {
     return file != no_file ? std::optional(static_cast<FileId>(file)) : std::nullopt;
   }
   [[nodiscard]] Owner owner_of(PageId page) const;
+  // The page whose owner says what this one belongs to: its upload's record, or else itself.
+  [[nodiscard]] PageId deciding_page(PageId page) const {
+    const Owner owner = owner_of(page);
+    return names_record(owner) ? page_of(owner.object()) : page;
+  }
   [[nodiscard]] Resource resource_of(PageId page) const {
     const auto file = file_of(page);
     if (!file) return {};
@@ -47,7 +53,7 @@ class PageOwners {
   [[nodiscard]] Resource resolve(Owner owner, OwnerOfRecord owner_of_record) const {
     using enum Owner::Kind;
     if (owner.kind() == tree) return {Resource::Kind::tree, owner.value()};
-    if (owner.is_chunk_or_list() && file_of(page_of(owner.object())) == chunk_file) {
+    if (names_record(owner)) {
       owner = owner_of_record(page_of(owner.object()));
       if (owner.is_chunk_or_list()) return {};
     }
@@ -60,6 +66,8 @@ class PageOwners {
 
   // The extents whose owners have changed since the call that gave `through`. With zero, all.
   [[nodiscard]] Changes changes_after(std::uint64_t through) const;
+  // Up to the last that is known.
+  [[nodiscard]] ExtentOwners of_extent(ExtentIndex index) const;
   [[nodiscard]] std::uint64_t change_count() const;
   // The most that they take in a checkpoint, even once every page that was handed out has one.
   [[nodiscard]] std::uint64_t encoded_bytes() const { return encoded_bytes_; }
@@ -90,6 +98,9 @@ class PageOwners {
   [[nodiscard]] const Slot* find(ExtentIndex index) const {
     const Block* block = blocks_[index / block_extents].load(std::memory_order_acquire);
     return block != nullptr ? &(*block)[index % block_extents] : nullptr;
+  }
+  [[nodiscard]] bool names_record(Owner owner) const {
+    return owner.is_chunk_or_list() && file_of(page_of(owner.object())) == chunk_file;
   }
   [[nodiscard]] SystemExtent* system_extent(ExtentIndex index) const;
   [[nodiscard]] Owner owner_at(const SystemExtent& extent, std::size_t place) const;

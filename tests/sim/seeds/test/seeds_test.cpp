@@ -44,6 +44,14 @@ TEST_P(FixedSeeds, KeepEveryPromiseOfAClusterWithAnArchive) {
 }
 INSTANTIATE_TEST_SUITE_P(Batch, FixedSeeds, testing::Range<std::uint64_t>(0, 10));
 
+TEST(Seeds, ThatHandOutExtentsFastKeepEveryOwner) {
+  for (std::uint64_t i = 0; i < seeds_per_batch / 2; ++i) {
+    const std::uint64_t seed = 1005 + 32 * i;
+    EXPECT_THAT(run_seed(seed).breaches, testing::IsEmpty())
+        << "replay: strake-sim --trace " << seed;
+  }
+}
+
 TEST(Seeds, ReplayExactly) {
   for (std::uint64_t seed = 0; seed < 15; ++seed) {
     const bool archiving = seed >= 10;
