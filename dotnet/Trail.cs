@@ -38,7 +38,7 @@ public sealed unsafe partial class Database
 
     /// <summary>The entries that follow a position, oldest first. With no position they are the trail's first.</summary>
     /// <param name="files">With any, only the commits that changed them are listed, and no other objects.</param>
-    /// <exception cref="TrailGapException">The next entries are gone.</exception>
+    /// <exception cref="TrailGapException">The next entries are gone, or a new history begins. A mirror must read everything again.</exception>
     /// <exception cref="HistoryDiscardedException">This database has never had that position.</exception>
     public TrailPage Commits(
         string? after = null, IEnumerable<FileId>? files = null, int most = 1000, CancellationToken cancellationToken = default)

@@ -14,8 +14,7 @@ public readonly record struct Change(ulong Commit, ObjectId Id, string Account, 
 public sealed record News(bool Reread, IReadOnlyList<Change> Changes)
 {
     /// <summary>
-    /// Once this news has been dealt with, another watch can begin here. Unless this watch began at a position too, only
-    /// news with changes has one.
+    /// Once this news has been dealt with, another watch can begin here. Empty news has one too.
     /// </summary>
     public string? Position { get; init; }
 

@@ -2,9 +2,13 @@
 
     STRAKE_URL=... python export_trail.py trail.db
 
-Kill it at any moment. It goes on from where it was, with nothing missed or repeated.
+Kill it at any moment. It goes on from where it was, with nothing missed or repeated. `gaps` has each
+place where the trail lacked entries or a new history began, and `undone` has the exported commits
+that the database no longer knows of, as after a restore.
 """
 
+import bisect
+import itertools
 import os
 import sqlite3
 import sys
@@ -16,18 +20,59 @@ TABLES = """
 create table if not exists progress (position text);
 create table if not exists commits (position text, time real, account text, label text, event text);
 create table if not exists changes (position text, object text);
+create table if not exists others (position text, kind text, id text);
+create table if not exists gaps (position text, reason text);
+create table if not exists undone (position text primary key);
 """
+OTHER_KINDS = ("emptied_files", "dropped_files", "indexes", "dropped_indexes")
 
 
-def store(target, page):
-    with target:  # One transaction, so the position always matches the rows.
-        for entry in page.entries:
-            row = (entry.position, entry.time, entry.account, entry.label, entry.event)
-            target.execute("insert into commits values (?, ?, ?, ?, ?)", row)
-            changes = [(entry.position, str(changed)) for changed in entry.objects]
-            target.executemany("insert into changes values (?, ?)", changes)
-        target.execute("delete from progress")
-        target.execute("insert into progress values (?)", (page.next,))
+def store(target, entry):
+    position = entry.position
+    # A later restore may bring back what an earlier one undid.
+    if target.execute("delete from undone where position = ?", (position,)).rowcount:
+        return
+    row = (position, entry.time, entry.account, entry.label, entry.event)
+    target.execute("insert into commits values (?, ?, ?, ?, ?)", row)
+    changes = [(position, str(changed)) for changed in entry.objects]
+    target.executemany("insert into changes values (?, ?)", changes)
+    others = [(position, kind, str(it)) for kind in OTHER_KINDS for it in getattr(entry, kind)]
+    others += [(position, "catalogue", None)] * entry.catalogue
+    target.executemany("insert into others values (?, ?, ?)", others)
+
+
+def is_discarded(db, position):
+    try:
+        db.commits(position, most=1)
+    except (strake.HistoryDiscarded, strake.TrailGap) as error:
+        return isinstance(error, strake.HistoryDiscarded)
+    return False
+
+
+def go_back(db, target):
+    """Returns the last exported position that the database has, and marks the later ones."""
+    newest_first = "select position from commits where position not in undone order by rowid desc"
+    rows = (position for (position,) in target.execute(newest_first))
+    while batch := list(itertools.islice(rows, 10_000)):
+        kept = bisect.bisect(batch, False, key=lambda position: not is_discarded(db, position))
+        target.executemany("insert into undone values (?)", zip(batch[:kept]))
+        if kept < len(batch):
+            return batch[kept]
+    return None
+
+
+def export_some(db, target, position):
+    """Returns the next position, and whether there is more to export just now."""
+    try:
+        page = db.commits(position)
+    except strake.TrailGap as gap:
+        target.execute("insert into gaps values (?, ?)", (position, str(gap)))
+        return gap.next, True
+    except strake.HistoryDiscarded:
+        return go_back(db, target), True
+    for entry in page.entries:
+        store(target, entry)
+    return page.next, page.more
 
 
 def main():
@@ -36,11 +81,13 @@ def main():
     (position,) = target.execute("select max(position) from progress").fetchone()
     with strake.connect(os.environ["STRAKE_URL"], label="export") as db:
         while True:
-            page = db.commits(position)
-            if page.next != position:
-                store(target, page)
-            position = page.next
-            if not page.more:
+            with target:  # One transaction, so the position always matches the rows.
+                reached, more = export_some(db, target, position)
+                if reached != position:
+                    target.execute("delete from progress")
+                    target.execute("insert into progress values (?)", (reached,))
+            position = reached
+            if not more:
                 time.sleep(0.1)
 
 

@@ -190,8 +190,8 @@ class Database {
   // trail's first. With files, they are the commits that changed those, and list no other objects.
   // A view that begins afterwards sees all of them.
   //
-  // Throws TrailGap if the next entries are gone, HistoryDiscarded for a position that this
-  // database has never had, or Denied for a file.
+  // Throws TrailGap if the next entries are gone or a new history begins, HistoryDiscarded for a
+  // position that this database has never had, or Denied for a file.
   [[nodiscard]] TrailPage commits(const TrailPosition& after = {},
                                   std::span<const FileId> files = {},
                                   std::size_t most = TrailPage::usual_commits);

@@ -59,7 +59,8 @@ struct TrailPage {
   TrailPosition begins{};  // The trail knows nothing up to this position.
 };
 
-// The trail lacks entries that the call needs: they have passed its limits, or are damaged.
+// The trail lacks entries that the call needs: they have passed its limits, or are damaged. Or a
+// new history begins, as by a restore. Either way, a mirror must read everything again.
 class TrailGap : public Error {
  public:
   TrailGap(const std::string& message, TrailPosition next) : Error(message), next_(next) {}

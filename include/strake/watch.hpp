@@ -35,8 +35,7 @@ struct News {
   std::vector<Change> changes{};
   // One for each of those commits, in order.
   std::vector<Author> authors{};
-  // Once this news has been dealt with, another watch can begin here. Unless this watch began at a
-  // position too, only news with changes has one.
+  // Once this news has been dealt with, another watch can begin here. Empty news has one too.
   TrailPosition position{};
 
   // Throws Misuse unless the change's commit is among them.
@@ -49,7 +48,7 @@ struct WatchOptions {
   // sent as it happens. Longer than the default is the same as the default.
   std::chrono::milliseconds within{200};
   // With a position, the watch first tells of the commits since. From then on it takes whatever it
-  // misses from the trail, and says `reread` only if that cannot tell.
+  // misses from the trail, and says `reread` only if that cannot tell, or in a new history.
   TrailPosition after{};
 };
 

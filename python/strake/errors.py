@@ -78,7 +78,10 @@ class HistoryDiscarded(Error):
 
 
 class TrailGap(Error):
-    """The trail lacks entries that the call needs: they have passed its limits, or are damaged."""
+    """The trail lacks entries that the call needs: they have passed its limits, or are damaged.
+
+    Or a new history begins, as by a restore. Either way, a mirror must read everything again.
+    """
 
     next: TrailPosition  # Give this to the same call to go on without them.
 

@@ -178,7 +178,7 @@ class News:
     reread: bool  # Changes have been lost: read all that is watched again.
     changes: list[Change]  # Otherwise whole commits, in order.
     authors: dict[CommitNumber, Author] = dataclasses.field(default_factory=dict, compare=False)
-    # Where another watch can begin. Unless this one began at a position, only changes bring one.
+    # Where another watch can begin. Empty news has one too.
     position: TrailPosition | None = dataclasses.field(default=None, compare=False)
 
     def author(self, change: Change) -> Author:

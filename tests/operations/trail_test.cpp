@@ -18,10 +18,13 @@ class KeptTrail : public Operations {
   static std::vector<TrailEntry> all_after(Database& database, TrailPosition from = {},
                                            std::span<const FileId> files = {}) {
     std::vector<TrailEntry> all;
-    for (TrailPage page{.next = from, .more = true}; page.more;) {
-      page = database.commits(page.next, files, 3);
-      all.insert(all.end(), page.entries.begin(), page.entries.end());
-    }
+    for (TrailPage page{.next = from, .more = true}; page.more;) try {
+        page = database.commits(page.next, files, 3);
+        all.insert(all.end(), page.entries.begin(), page.entries.end());
+      } catch (const TrailGap& gap) {
+        if (!std::string_view(gap.what()).starts_with("a new history begins")) throw;
+        page.next = gap.next();
+      }
     return all;
   }
   // Splits of an index's leaves come at any time, and are left out.

@@ -25,6 +25,19 @@ class WatchesFromPositions : public PatientStage {
     }
   }
 
+  // The position is kept, but `a` has read a later commit, which is not.
+  void undo_a_commit_that_was_read() {
+    auto earlier = server.disk().clone();
+    write(p);
+    ASSERT_EQ(a.read(p), std::to_string(writes_));
+    server.stop(Crash::kill);
+    server.replace_disk(std::move(earlier));
+    Store::adopt(server.disk(), 77);
+    server.options.core.lineage = Lineage().successor(9);
+    start_server();
+    for (Actor* actor : {&a, &b}) actor->exchange();
+  }
+
   TrailPosition position = a.db.position();
   Changes made;
   Changes told;
@@ -107,6 +120,72 @@ TEST_F(WatchesFromPositions, CanBeginWhereAPlainWatchLeftOff) {
   Watch watch = a.db.watch(p, {.after = position});
   drain(watch);
   EXPECT_EQ(told, made);
+}
+
+TEST_F(WatchesFromPositions, SayRereadInANewHistoryThatKeptTheirPosition) {
+  Watch open = a.db.watch(p, {.after = position});
+  drain(open);
+  undo_a_commit_that_was_read();
+  Watch later = a.db.watch(p, {.after = position});
+  for (Watch* watch : {&open, &later}) {
+    const News news = watch->next(5s);
+    EXPECT_TRUE(news.reread);
+    EXPECT_EQ(news.position, a.db.position());
+    EXPECT_FALSE(watch->next(1s));
+  }
+}
+
+TEST_F(WatchesFromPositions, AMirrorGetsAllThatWasKeptAndIsThenStoppedAtTheNewHistory) {
+  write(p);
+  const TrailPosition kept = a.db.position();
+  undo_a_commit_that_was_read();
+  write(q);
+  const TrailPage page = a.db.commits(position);
+  ASSERT_THAT(page.entries, testing::ElementsAre(testing::Field(&TrailEntry::position, kept)));
+  EXPECT_TRUE(page.more);
+  try {
+    std::ignore = a.db.commits(page.next, {&file, 1});
+    FAIL() << "it has passed into the new history";
+  } catch (const TrailGap& gap) {
+    EXPECT_THAT(a.db.commits(gap.next()).entries,
+                testing::ElementsAre(testing::Field(&TrailEntry::objects, std::vector{q})));
+  }
+}
+
+TEST_F(WatchesFromPositions, AllNewsOfAPlainWatchHasAPosition) {
+  {
+    Watch plain = a.db.watch(p);
+    position = plain.next().position;
+    EXPECT_EQ(position, a.db.position());
+    write(p);
+    drain(plain);
+    position = plain.next(1s).position;
+  }
+  write(p);
+  Watch watch = a.db.watch(p, {.after = position});
+  drain(watch);
+  EXPECT_EQ(told, made);
+}
+
+TEST_F(WatchesFromPositions, AQuietWatchsPositionKeepsUpWithOtherCommits) {
+  for (const TrailPosition after : {position, TrailPosition()}) {
+    Watch watch = a.db.watch(p, {.after = after});
+    drain(watch);
+    write(q);
+    const News news = watch.next(8s);
+    EXPECT_FALSE(news);
+    EXPECT_EQ(news.position, b.db.position());
+  }
+}
+
+TEST_F(WatchesFromPositions, KnowTheirConnectionsOwnCommitsInTheTrail) {
+  a.write({p}, "before it began");
+  write(p);
+  a.write({p}, "again");
+  Watch watch = a.db.watch(p, {.after = position});
+  const auto is_own = [](bool own) { return testing::Field(&Author::own, own); };
+  EXPECT_THAT(watch.next(1s).authors,
+              testing::ElementsAre(is_own(true), is_own(false), is_own(true)));
 }
 
 }  // namespace

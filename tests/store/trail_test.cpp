@@ -67,7 +67,7 @@ class TrailRig {
     made.push_back(next);
     store->append_commit({store->history(), epoch_, 1, next.commit}, next.commit, redo, note);
     store->flush().value().state.make_current();
-    store->maintain();
+    if (maintains) store->maintain();
   }
   void churn(int commits) {
     for (int i = 0; i < commits; ++i) commit();
@@ -93,7 +93,8 @@ class TrailRig {
       packed.for_each_item([&](const trail::Item& item) { entry.items.push_back(item); });
       return std::optional(entry);
     };
-    return trail::list_after(store->trail(), {from, made.size(), most}, true, whole);
+    return trail::list_after(store->trail(), {from, made.size(), most},
+                             {.select = whole, .steps = true, .crosses_histories = true});
   }
   [[nodiscard]] trail::Listing before(ObjectId id, TrailPosition from, std::size_t most) const {
     return trail::list_changes(store->trail(), {from, made.size(), most}, id);
@@ -176,6 +177,7 @@ class TrailRig {
   StoreOptions options = StoreOptions::tiny();
   std::unique_ptr<Store> store;
   std::vector<Made> made;
+  bool maintains = true;  // After each commit.
 
  private:
   std::mt19937_64 random_;
@@ -308,6 +310,42 @@ TEST(StoredTrail, KeepsAllOfItsAgeAndLittleMore) {
   EXPECT_THAT(100 - rig.verify(), testing::AllOf(testing::Ge(32), testing::Le(37)));
 }
 
+TEST(StoredTrail, LosesNothingToAStartWithAWrongClock) {
+  for (const int years : {-27, 27}) {
+    TrailOptions usual = StoreOptions::tiny().trail;
+    usual.age = std::chrono::days(3650);
+    TrailRig rig(14, usual);
+    rig.disk.set_now(std::chrono::sys_days(std::chrono::year(2027) / 1 / 1));
+    const auto work_for = [&](Duration span) {
+      rig.churn(100);
+      rig.disk.set_now(rig.disk.now() + span);
+      rig.settle();
+    };
+    work_for(std::chrono::days(1));
+    rig.disk.step_clock(std::chrono::years(years));
+    for (int start = 0; start < 2; ++start) {
+      rig.restart();
+      work_for(std::chrono::minutes(10));
+    }
+    rig.disk.step_clock(std::chrono::years(-years));
+    for (int day = 0; day < 3; ++day) work_for(std::chrono::days(1));
+    EXPECT_EQ(rig.verify(), 0) << years;
+
+    work_for(std::chrono::years(11));
+    EXPECT_GE(rig.verify(), 600) << "the wrong dates keep nothing for good";
+  }
+}
+
+TEST(StoredTrail, HasNoLimitsUnlessItIsGivenSome) {
+  TrailRig rig(15);
+  for (int decade = 0; decade < 3; ++decade) {
+    rig.churn(50);
+    rig.disk.set_now(rig.disk.now() + std::chrono::years(11));
+    rig.settle();
+  }
+  EXPECT_EQ(rig.verify(), 0);
+}
+
 TEST(StoredTrail, BeginsAfterTheCommitsOfAnEarlierFormat) {
   TrailRig rig(9);
   for (int i = 0; i < 30; ++i) rig.commit(/*noted=*/false);
@@ -375,6 +413,34 @@ TEST(StoredTrail, GoesOnIntoTheHistoryThatAnAdoptionBegins) {
   }
   EXPECT_EQ(rig.after({7, 1}, 1).entries.at(0).position, (TrailPosition{7, 2}));
   EXPECT_THROW(std::ignore = rig.after({7, 101}, 1), HistoryDiscarded);
+}
+
+TEST(StoredTrail, AnAdoptionMovesNoPositionWhereverItsFirstStartIsCut) {
+  for (int operations = 0, cut = 1; cut != 0; ++operations) {
+    TrailRig rig(16);
+    rig.churn(15);
+    rig.maintains = false;  // So that the last commits are only in the log.
+    rig.churn(5);
+    rig.store.reset();
+    Store::adopt(rig.disk, 8);
+    cut = 0;
+    rig.disk.before = [&, left = operations](const Operation& next) mutable {
+      if (next.kind != Operation::Kind::read && left-- == 0) cut = 1;
+      return cut != 0;
+    };
+    try {
+      rig.open();
+    } catch (const DiskError&) {
+      ASSERT_EQ(cut, 1);
+    }
+    rig.disk.before = nullptr;
+    rig.restart();
+    rig.churn(2);
+    rig.restart();
+    ASSERT_EQ(rig.verify(), 0) << operations;
+    ASSERT_EQ(rig.after({7, 19}, 5).next, (TrailPosition{7, 20})) << operations;
+    ASSERT_EQ(rig.after({8, 20}, 5).entries.size(), 2) << operations;
+  }
 }
 
 }  // namespace

@@ -4,6 +4,11 @@
 #include "model/limits.hpp"
 
 namespace strake::client {
+namespace {
+
+constexpr std::size_t most_own_commits = 1 << 20;
+
+}  // namespace
 
 void Feeds::open(protocol::Key watch, std::shared_ptr<Feed> feed) {
   feeds_[watch] = {std::move(feed), sent_.number};
@@ -11,18 +16,34 @@ void Feeds::open(protocol::Key watch, std::shared_ptr<Feed> feed) {
 }
 
 bool Feeds::close(protocol::Key watch) {
-  if (const Open* open = find_in(feeds_, watch)) bring_up_to_date(*open);
+  bring_up_to_date(watch);
   return feeds_.erase(watch) > 0;
 }
 
 void Feeds::close_all() {
-  for (const auto& [watch, open] : feeds_) bring_up_to_date(open);
+  for (const auto& [watch, open] : feeds_) bring_up_to_date(watch);
   feeds_.clear();
 }
 
-void Feeds::bring_up_to_date(const Open& open) const {
-  if (seen_.number < open.asked_in) return;
-  open.feed->through = std::max(open.feed->through.value_or(0), seen_.horizon);
+void Feeds::bring_up_to_date(protocol::Key watch) const {
+  const Open* open = find_in(feeds_, watch);
+  if (open == nullptr || seen_.number < open->asked_in) return;
+  open->feed->through = std::max(open->feed->through.value_or(0), seen_.horizon);
+}
+
+std::optional<bool> Feeds::is_own(CommitNumber commit) const {
+  if (forgotten_ && forgotten_->first <= commit && commit <= forgotten_->second)
+    return std::nullopt;
+  return std::ranges::binary_search(own_, commit);
+}
+
+void Feeds::note_own(CommitNumber commit) {
+  auto place = own_.end();
+  while (place != own_.begin() && *std::prev(place) > commit) --place;
+  own_.insert(place, commit);
+  if (own_.size() <= most_own_commits) return;
+  forgotten_.emplace(forgotten_ ? forgotten_->first : own_.front(), own_.front());
+  own_.pop_front();
 }
 
 void Feeds::note_sent(const protocol::ClientMessage& message) {
@@ -51,6 +72,10 @@ std::vector<protocol::Key> Feeds::take(const protocol::ServerMessage& message,
     feed.through = commit;
   }
   for (const protocol::Key watch : message.notices.lapsed) lapse(watch);
+  for (const protocol::Answer& answer : message.answers) {
+    if (const auto* committed = std::get_if<protocol::Committed>(&answer.reply))
+      note_own(committed->commit);
+  }
 
   if (unseen_ && unseen_->number <= message.seen) {
     seen_ = *unseen_;

@@ -1,4 +1,5 @@
 #pragma once
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -35,6 +36,10 @@ class Feeds {
   // Call as the session ends.
   void close_all();
   [[nodiscard]] bool is_open(protocol::Key watch) const { return feeds_.contains(watch); }
+  // Raises the feed's `through` as far as is sure, if it is open.
+  void bring_up_to_date(protocol::Key watch) const;
+  // Whether this session made the commit, which the trail cannot tell. Nothing if it has forgotten.
+  [[nodiscard]] std::optional<bool> is_own(CommitNumber commit) const;
 
   // Each must get every message. take() returns the watches that lapse here by falling behind,
   // which the server is yet to hear. It throws Malformed.
@@ -54,12 +59,15 @@ class Feeds {
   };
 
   void lapse(protocol::Key watch);
-  void bring_up_to_date(const Open& open) const;
+  void note_own(CommitNumber commit);
 
   HashMap<protocol::Key, Open> feeds_;
-  Mark sent_;                   // The newest message.
-  std::optional<Mark> unseen_;  // One that the server has yet to count as seen.
-  Mark seen_;                   // The last such one that it has counted.
+  Mark sent_;                     // The newest message.
+  std::optional<Mark> unseen_;    // One that the server has yet to count as seen.
+  Mark seen_;                     // The last such one that it has counted.
+  std::deque<CommitNumber> own_;  // Ascending.
+  // The first and last of its commits that own_ has had no room for.
+  std::optional<std::pair<CommitNumber, CommitNumber>> forgotten_;
 };
 
 }  // namespace strake::client

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
+#include "base/check.hpp"
 #include "engine/trail_entries.hpp"
 #include "model/limits.hpp"
 
@@ -15,7 +16,7 @@ constexpr std::uint32_t entries_per_catch_up = 1000;
 
 Watcher::Watcher(std::shared_ptr<Client> client, std::span<const ObjectId> objects,
                  std::span<const FileId> files, WatchOptions options)
-    : client_(std::move(client)), told_(options.after) {
+    : client_(std::move(client)), reads_trail_(options.after), told_(options.after) {
   if (objects.size() + files.size() > limits::watched) {
     throw LimitExceeded(fmt::format(
         "a connection may watch {} objects and files; watch whole files instead", limits::watched));
@@ -23,7 +24,11 @@ Watcher::Watcher(std::shared_ptr<Client> client, std::span<const ObjectId> objec
   request_ = {.objects = by_page({objects.begin(), objects.end()}),
               .files = {files.begin(), files.end()},
               .within = std::min(options.within, WatchOptions().within)};
-  if (told_) std::ignore = client_->list(listing_request(1));  // So that a bad position throws.
+  try {
+    if (reads_trail_) std::ignore = client_->list(listing_request(1));  // A bad position throws.
+  } catch (const TrailGap& gap) {
+    if (gap.next().history == told_.history) throw;
+  }
   if (begin()) return;
   unsubscribe();
   throw Unavailable("the server did not begin the watch in time; try again");
@@ -56,7 +61,7 @@ News Watcher::next(Duration wait) {
   const Waiters::Condition has_news = [this]() STRAKE_REQUIRES(client_mutex) { return has_work(); };
   for (const Time until = client_->now() + wait;; client_->wait(lock, until, has_news)) {
     News news = poll();
-    if (told_) news.position = told_;
+    news.position = told_;
     mind_bell();
     if (news || client_->over(until)) return news;
   }
@@ -120,25 +125,32 @@ bool Watcher::take_subscription(Call& call) {
     if (client_->current_) client_->current_->feeds.close(request_.key);
     *feed_ = {};
     if (!request_.since) std::ignore = expect<protocol::Done>(*call.reply);
-  } else if (!request_.since && told_) {
+  } else if (!request_.since && reads_trail_) {
     if (source_ == Source::feed) source_ = Source::trail;
   } else if (!request_.since) {
     std::ignore = feed_->take();
+    told_ = present();
     return true;
   }
   return false;
 }
 
+TrailPosition Watcher::present() const {
+  if (const auto& current = client_->current_)
+    return {current->session.witness().history, current->session.horizon()};
+  const protocol::Witness& last = client_->witness_.value();
+  return {last.history, last.commit};
+}
+
 News Watcher::take_feed() {
+  if (client_->current_) client_->current_->feeds.bring_up_to_date(request_.key);
   News news = feed_->take();
   std::erase_if(news.changes, [&](const auto& it) { return it.commit <= told_.commit; });
   std::erase_if(news.authors, [&](const auto& it) { return it.commit <= told_.commit; });
-  if (told_ && feed_->through > told_.commit) told_ = {told_.history, *feed_->through};
-  if (!news) return news;
-  const auto& current = client_->current_;
-  const protocol::Witness witness =
-      current ? current->session.witness() : client_->witness_.value();
-  news.position = {witness.history, news.changes.back().commit};
+  if (feed_->through > told_.commit) {
+    check(told_.history == present().history, "a new history brings a reread before any news");
+    told_ = {told_.history, *feed_->through};
+  }
   return news;
 }
 
@@ -150,7 +162,7 @@ News Watcher::take_listing(protocol::Reply& reply) {
     return {};
   }
   auto& listing = expect<trail::Listing>(reply);
-  if (source_ == Source::trails_end) {
+  if (source_ == Source::trails_end || listing.newest.history != told_.history) {
     source_ = Source::feed;
     told_ = listing.newest;
     return {.reread = true};
@@ -158,14 +170,16 @@ News Watcher::take_listing(protocol::Reply& reply) {
   News news;
   for (trail::Entry& raw : listing.entries) {
     TrailEntry entry = unpack(std::move(raw));
-    if (!entry.emptied_files.empty()) {
+    const CommitNumber commit = entry.position.commit;
+    const auto& current = client_->current_;
+    const std::optional<bool> own = current ? current->feeds.is_own(commit) : false;
+    if (!entry.emptied_files.empty() || !own.has_value()) {
       source_ = Source::trails_end;
       return {};
     }
-    const CommitNumber commit = entry.position.commit;
     for (const ObjectId object : entry.objects) news.changes.push_back({commit, object});
     if (!entry.objects.empty())
-      news.authors.push_back({commit, std::move(entry.account), std::move(entry.label)});
+      news.authors.push_back({commit, std::move(entry.account), std::move(entry.label), *own});
   }
   told_ = listing.next;
   if (!listing.more) source_ = Source::feed;

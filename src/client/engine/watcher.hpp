@@ -10,7 +10,8 @@ namespace strake::client {
 // for news, so a watch that nobody looks at stops costing the server anything.
 //
 // One that began at a position reads the trail in place of that reread. It has subscribed first, so
-// the trail and the feed overlap, and it drops what the feed repeats.
+// the trail and the feed overlap, and it drops what the feed repeats. In a new history it says
+// "reread" all the same, since its program may have read commits that are now undone.
 class Watcher {
  public:
   // Waits for the server. Throws Denied, HistoryDiscarded, LimitExceeded, TrailGap or Unavailable.
@@ -40,6 +41,8 @@ class Watcher {
   [[nodiscard]] News poll() STRAKE_REQUIRES(client_mutex);
   // Says whether the program must reread.
   [[nodiscard]] bool take_subscription(Call& call) STRAKE_REQUIRES(client_mutex);
+  // The newest state that the connection has heard of.
+  [[nodiscard]] TrailPosition present() const STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] News take_feed() STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] News take_listing(protocol::Reply& reply) STRAKE_REQUIRES(client_mutex);
   [[nodiscard]] protocol::ListCommits listing_request(std::uint32_t entries) const;
@@ -53,7 +56,8 @@ class Watcher {
   std::shared_ptr<Call> subscribing_;
   std::shared_ptr<Call> listing_;  // Never at once with that.
   Source source_ = Source::feed;
-  TrailPosition told_;  // Through which it has told everything, if it began at a position.
+  const bool reads_trail_;  // It began at a position.
+  TrailPosition told_;      // Through which it has told everything.
   const std::shared_ptr<Feed> feed_ = std::make_shared<Feed>();  // Guarded by the client's mutex.
   std::uint64_t restores_ = 0;  // Tells the history that the feed is of.
   std::unique_ptr<Bell> bell_;

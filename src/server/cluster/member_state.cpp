@@ -374,8 +374,10 @@ void Member::State::rule(Time now) {
 }
 
 void Member::State::hand_over(Time now) {
-  // A store whose disk is sick gets a fresh start.
-  const bool may_stay_open = gate.role() == Role::leaving && left_for == Trouble::none;
+  // A store whose disk is sick gets a fresh start. A full one is sound, and only its memory may
+  // have the trail's last entries.
+  const bool is_sound = left_for == Trouble::none || left_for == Trouble::disk_full;
+  const bool may_stay_open = gate.role() == Role::leaving && is_sound;
   const bool stays_open = may_stay_open && log().is_settled();
   if (may_stay_open && !stays_open && now < gate.stopped_at() + time_to_retire) return;
 
@@ -386,6 +388,7 @@ void Member::State::hand_over(Time now) {
   election.on_handover(handover, now);
   if (!stays_open) return resign("it has handed over", now);
   stop_leading("it has handed over", now);
+  left_for = Trouble::none;
   retirement_ = {now};
   parts.host.end_service();
 }

@@ -16,8 +16,9 @@ struct TrailOptions {
   static constexpr int least_volumes = 16;
 
   // The oldest entries go once the trail has passed either limit. If either is zero, there is none.
-  std::uint64_t bytes = std::uint64_t{32} << 30;
-  std::chrono::seconds age = std::chrono::days(3650);
+  // Only `strake serve` sets them, since no other command knows how much the operator wants kept.
+  std::uint64_t bytes = UINT64_MAX;
+  std::chrono::seconds age = std::chrono::seconds::max();
 
   std::uint64_t volume_bytes = 256 << 20;
   std::uint32_t stretches_per_index = 64;
@@ -25,6 +26,7 @@ struct TrailOptions {
   std::uint64_t most_unsaved_bytes = 8 << 20;  // While the disk has no room for them.
 
   [[nodiscard]] bool keep_none() const { return bytes == 0 || age.count() == 0; }
+  [[nodiscard]] std::chrono::seconds age_per_volume() const { return age / least_volumes; }
   [[nodiscard]] std::uint64_t bytes_per_volume() const {
     return std::min(volume_bytes, std::max<std::uint64_t>(bytes / least_volumes, 1));
   }

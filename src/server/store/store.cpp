@@ -115,7 +115,11 @@ void Store::State::fail(const char* reason) {
 Store::Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch)
     : state_(std::make_unique<State>(disk, options, read_root(disk), epoch)) {
   state_->begin_epoch(epoch);
-  if (state_->checkpoints.root().must_draw_ids) draw_ids();
+  if (!state_->checkpoints.root().must_draw_ids) return;
+  // Until the ids are drawn, a start knows that the log has no commit of the new history.
+  trail().enter(history());
+  trail().save();
+  draw_ids();
 }
 
 Store::Store(Disk& disk, const StoreOptions& options, AsMember member) {

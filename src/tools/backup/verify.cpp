@@ -97,10 +97,13 @@ std::string gaps_in_trail(Disk& disk) {
   const storage::Root root = storage::read_root(disk);
   trail::Trail trail(disk, {});
   trail.open(root.identity.history, {root.replay.commit});
-  const trail::Selector nothing = [](const trail::PackedEntry& /*entry*/) { return std::nullopt; };
+  const trail::Reader reader{
+      .select = [](const trail::PackedEntry& /*entry*/) { return std::nullopt; },
+      .steps = true,
+      .crosses_histories = true};
   std::string gaps;
   for (trail::Listing listing{.more = true}; listing.more;) try {
-      listing = list_after(trail, {listing.next, root.replay.commit, 1}, /*steps=*/true, nothing);
+      listing = list_after(trail, {listing.next, root.replay.commit, 1}, reader);
     } catch (const TrailGap& gap) {
       gaps += fmt::format("But {}\n", gap.what());
       listing.next = gap.next();

@@ -58,7 +58,7 @@ constexpr std::array kinds = {
          "the folder is a copy, or shares a part with another; see `strake adopt`"},
     Kind{23, is<Incomplete>, "part of the work was done, or may have been, and it stands"},
     Kind{24, is<TrailGap>,
-         "the trail lacks those entries: they have passed its limits, or are damaged"},
+         "the trail has a gap there: entries are too old or damaged, or a new history begins"},
 };
 
 }  // namespace

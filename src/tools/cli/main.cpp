@@ -152,6 +152,8 @@ void add_scrub_option(CLI::App& command, Duration& period) {
 
 void add_trail_options(CLI::App& command, TrailOptions& trail) {
   using std::chrono::days;
+  trail.bytes = std::uint64_t{32} << 30;
+  trail.age = days(3650);
   add_size_option(command, "--trail-limit", trail.bytes, "The most to keep of who changed what");
   const auto set = [&trail](unsigned count) {
     if (count > 36'500) throw Misuse("--trail-days must be from 0 to 36500");

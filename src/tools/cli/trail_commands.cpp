@@ -8,6 +8,7 @@
 
 #include "backup/restore.hpp"
 #include "cli/streams.hpp"
+#include "engine/client.hpp"
 
 namespace strake::cli {
 namespace {
@@ -75,6 +76,37 @@ std::string change_as_json(const TrailEntry& entry, bool first) {
   return (first ? "[" : ",\n") + entry_text(json);
 }
 
+std::string commit_as_json(const TrailEntry& entry) {
+  EntryJson json = author_json(entry);
+  json["event"] = entry.event;
+  // As in a dump, an id is text, since many readers of JSON would round it.
+  EntryJson& objects = json["objects"] = EntryJson::array();
+  for (const ObjectId id : entry.objects) objects.push_back(fmt::to_string(fmt::underlying(id)));
+  json["emptied_files"] = entry.emptied_files;
+  json["dropped_files"] = entry.dropped_files;
+  json["indexes"] = entry.indexes;
+  json["dropped_indexes"] = entry.dropped_indexes;
+  json["catalogue"] = entry.catalogue;
+  return entry_text(json) + '\n';
+}
+
+// Whoever lists the whole trail has read nothing that a restore undid, so only a real gap stops it.
+TrailPage across_histories(client::Client& client, Database& db, const TrailPosition& after,
+                           std::span<const FileId> files) try {
+  return db.commits(after, files);
+} catch (const TrailGap& gap) {
+  // Asked as a backup asks, the server reports only entries that are missing.
+  protocol::ListCommits rest{after, 1, {files.begin(), files.end()}, {}, UINT64_MAX};
+  for (bool more = true; more && rest.after != gap.next();) {
+    const trail::Listing listing = client.list(rest);
+    if (!listing.entries.empty()) throw;
+    rest.after = listing.next;
+    more = listing.more;
+  }
+  if (rest.after != gap.next()) throw;
+  return {.next = gap.next(), .more = true};
+}
+
 std::string closing_line(const TrailPage& last, std::size_t shown) {
   if (last.more)
     return fmt::format("For earlier changes, add --before {}\n", last.next.to_string());
@@ -116,8 +148,9 @@ void history(const Target& target, const HistoryArguments& arguments) {
 }
 
 void commits(const Target& target, const CommitsArguments& arguments) {
-  TrailPage page{.next = TrailPosition::parse(arguments.after), .more = true};
-  Database db(open_client(target, "strake commits"));
+  const TrailPosition after = TrailPosition::parse(arguments.after);
+  const auto client = open_client(target, "strake commits");
+  Database db(client);
   const std::vector<FileId> files = db.view([&](View& view) {
     std::vector<FileId> found;
     found.reserve(arguments.files.size());
@@ -127,24 +160,14 @@ void commits(const Target& target, const CommitsArguments& arguments) {
   });
   // It stops with the commits that there are now, however fast others come.
   const TrailPosition end = db.position();
-  while (page.more && (page.next.history != end.history || page.next.commit <= end.commit)) {
-    page = db.commits(page.next, files);
+  for (TrailPosition next = after;;) {
+    const TrailPage page =
+        after ? db.commits(next, files) : across_histories(*client, db, next, files);
     std::string text;
-    for (const TrailEntry& entry : page.entries) {
-      EntryJson json = author_json(entry);
-      json["event"] = entry.event;
-      // As in a dump, an id is text, since many readers of JSON would round it.
-      EntryJson& objects = json["objects"] = EntryJson::array();
-      for (const ObjectId id : entry.objects)
-        objects.push_back(fmt::to_string(fmt::underlying(id)));
-      json["emptied_files"] = entry.emptied_files;
-      json["dropped_files"] = entry.dropped_files;
-      json["indexes"] = entry.indexes;
-      json["dropped_indexes"] = entry.dropped_indexes;
-      json["catalogue"] = entry.catalogue;
-      text += entry_text(json) + '\n';
-    }
+    for (const TrailEntry& entry : page.entries) text += commit_as_json(entry);
     write_output(text);
+    next = page.next;
+    if (!page.more || (next.history == end.history && next.commit > end.commit)) return;
   }
 }
 

@@ -80,7 +80,7 @@ class Driver {
       const auto whole = [](const PackedEntry& packed) {
         return Entry{.note = packed.unpacked_note()};
       };
-      return list_after(trail, {from, shape_.commits, 1000}, true, whole).entries.size();
+      return list_after(trail, {from, shape_.commits, 1000}, {whole, true}).entries.size();
     });
   }
 

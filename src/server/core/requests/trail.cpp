@@ -103,8 +103,10 @@ void answer(const Exchange& exchange, protocol::ListCommits& list) {
   reply_from_trail(exchange, [bounds, list = std::move(list), rights = exchange.shared_rights(),
                               sees_accounts = exchange.is_administrator()](Store& store) {
     const EntryFilter filter(list, rights.get(), store.owners());
-    return trail::list_after(store.trail(), bounds, sees_accounts && filter.wants_all(),
-                             std::cref(filter));
+    return trail::list_after(store.trail(), bounds,
+                             {.select = std::cref(filter),
+                              .steps = sees_accounts && filter.wants_all(),
+                              .crosses_histories = list.through.has_value()});
   });
 }
 

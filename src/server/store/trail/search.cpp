@@ -4,6 +4,9 @@
 
 #include <fmt/format.h>
 
+#include "base/check.hpp"
+#include "base/probe.hpp"
+
 namespace strake::trail {
 namespace {
 
@@ -87,8 +90,8 @@ class Search {
 
 class ForwardSearch : Search {
  public:
-  ForwardSearch(Trail& trail, const Bounds& bounds, bool steps, const Selector& select)
-      : Search(trail, bounds), steps_(steps), select_(select) {}
+  ForwardSearch(Trail& trail, const Bounds& bounds, const Reader& reader)
+      : Search(trail, bounds), reader_(reader) {}
 
   Listing run() {
     const TrailPosition from = bounds_.position ? bounds_.position : listing_.begins;
@@ -102,18 +105,45 @@ class ForwardSearch : Search {
     while (read(place)) {
       if (place + 1 == shelf_.volumes.size()) break;
       if (shelf_.ends_history(place++)) {
-        if (listing_.next == from) listing_.next = name(place).after.in(name(place).history);
-        listing_.more = true;
+        leave_history(name(place).after.in(name(place).history));
         break;
       }
     }
+    check(reader_.crosses_histories || listing_.next.history == from.history,
+          "only a TrailGap takes a mirror into another history");
     return std::move(listing_);
   }
 
  private:
+  // Nobody knows what else the old history had, or how much of that the reader saw.
+  void leave_history(const TrailPosition& beyond) {
+    listing_.more = true;
+    if (listing_.next != listing_.from) return;
+    if (reader_.crosses_histories) {
+      listing_.next = beyond;
+      return;
+    }
+    probe<"trail's reader stopped at a new history">();
+    throw TrailGap(fmt::format("a new history begins after {}, by a restore, `adopt` or `force`. "
+                               "Any later commits of the old one are undone, so a mirror must read "
+                               "everything again. Go on from {}",
+                               listing_.next.to_string(), beyond.to_string()),
+                   beyond);
+  }
+
+  // Returns only if there are entries to give first.
+  void stop_at_step(const TrailPosition& step) {
+    listing_.more = true;
+    if (!listing_.entries.empty()) return;
+    throw TrailGap(fmt::format("what this account may read changed at {0}, so a mirror must read "
+                               "everything again. Go on from {0}",
+                               step.to_string()),
+                   step);
+  }
+
   [[nodiscard]] bool is_missed(Gap gap) const {
     const Mark from = std::max(gap.from, Mark::of(listing_.next));
-    return steps_ ? gap.to > from : gap.to.commit > from.commit;
+    return reader_.steps || reader_.is_voided_by ? gap.to > from : gap.to.commit > from.commit;
   }
 
   // Says whether it came to the volume's end.
@@ -140,6 +170,10 @@ class ForwardSearch : Search {
         listing_.more = true;
         return false;
       }
+      if (packed.mark.step != 0 && reader_.is_voided_by && reader_.is_voided_by(packed)) {
+        stop_at_step(packed.mark.in(history));
+        return false;
+      }
       take(packed, history);
     }
     return true;
@@ -149,16 +183,15 @@ class ForwardSearch : Search {
     const std::size_t size = sizeof(Mark) + packed.note.size() + packed.items.size();
     scanned_ += size;
     listing_.next = packed.mark.in(history);
-    if (packed.mark.step != 0 && !steps_) return;
-    if (std::optional<Entry> entry = select_(packed)) {
+    if (packed.mark.step != 0 && !reader_.steps) return;
+    if (std::optional<Entry> entry = reader_.select(packed)) {
       entry->position = listing_.next;
       listing_.entries.push_back(*std::move(entry));
       listed_ += size;
     }
   }
 
-  const bool steps_;
-  const Selector& select_;
+  const Reader& reader_;
   std::size_t scanned_ = 0;
   std::size_t listed_ = 0;
 };
@@ -309,8 +342,8 @@ class BackwardSearch : Search {
 
 }  // namespace
 
-Listing list_after(Trail& trail, const Bounds& bounds, bool steps, const Selector& select) {
-  return ForwardSearch(trail, bounds, steps, select).run();
+Listing list_after(Trail& trail, const Bounds& bounds, const Reader& reader) {
+  return ForwardSearch(trail, bounds, reader).run();
 }
 
 Listing list_changes(Trail& trail, const Bounds& bounds, ObjectId id) {

@@ -17,10 +17,19 @@ struct Bounds {
 // Gives what may be told of an entry, if anything. The position is filled in afterwards.
 using Selector = std::function<std::optional<Entry>(const PackedEntry&)>;
 
-// What follows the position, oldest first. Without `steps`, no change to the accounts is told or
-// missed. All of one listing is of one history.
-[[nodiscard]] Listing list_after(Trail& trail, const Bounds& bounds, bool steps,
-                                 const Selector& select);
+// Who follows the trail. One that keeps a copy of the database reads states that are ahead of its
+// position. So it is stopped by a TrailGap wherever its copy may have become wrong.
+struct Reader {
+  Selector select;
+  bool steps = false;  // Otherwise no change to the accounts is told.
+  // It reads nothing but the trail, and so may pass from one history into the next.
+  bool crosses_histories = false;
+  // Says whether a change to the accounts stops it.
+  std::function<bool(const PackedEntry&)> is_voided_by{};
+};
+
+// What follows the position, oldest first. All of one listing is of one history.
+[[nodiscard]] Listing list_after(Trail& trail, const Bounds& bounds, const Reader& reader);
 
 // The commits before the position that changed the object, newest first, each with only that item.
 [[nodiscard]] Listing list_changes(Trail& trail, const Bounds& bounds, ObjectId id);

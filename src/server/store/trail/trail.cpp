@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.hpp"
 #include "store/trail/describe.hpp"
 
 namespace strake::trail {
@@ -60,7 +61,7 @@ void Trail::find_files() {
   }
 }
 
-void Trail::open(std::uint64_t history, Mark replayed) {
+void Trail::open(std::uint64_t history, Mark replayed, bool adopted) {
   find_files();
   const MutexLock lock(mutex_);
   const std::optional<VolumeName> last =
@@ -72,14 +73,21 @@ void Trail::open(std::uint64_t history, Mark replayed) {
       replayed = std::max(replayed, volume.name.after);
     }
   }
+  // Its first start was cut short, between the two volumes that part the histories.
+  if (adopted && last && last->kind == Kind::closes_history)
+    replayed = std::max(replayed, last->after);
   newest_ = replayed;
   if (last && last->kind == Kind::closes_history) {  // The next history's files are lost or unmade.
     begin_volume(Kind::opens_history, history, last->after == replayed ? replayed : Mark());
-  } else if (last && last->history != history) {  // It was adopted, and its commits count on.
+  } else if (last && adopted) {
+    history = last->history;
+  } else if (last && last->history != history) {  // Those two are lost, or found no room.
     begin_history(replayed.in(history));
   }
   begin_volume(Kind::entries, history, replayed);
 }
+
+void Trail::enter(std::uint64_t history) { continue_at(shelf().newest.in(history)); }
 
 void Trail::continue_at(TrailPosition position) {
   const MutexLock lock(mutex_);
@@ -92,6 +100,7 @@ void Trail::continue_at(TrailPosition position) {
 }
 
 void Trail::begin_history(TrailPosition position) {
+  check(volumes_.back().name.history != position.history, "a new history has an id of its own");
   begin_volume(Kind::closes_history, volumes_.back().name.history, newest_);
   begin_volume(Kind::opens_history, position.history, Mark::of(position));
 }

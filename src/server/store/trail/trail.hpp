@@ -18,6 +18,8 @@ using storage::Progress;
 //    and what a restart then loses shows as a gap.
 // 3. Each start begins a volume at the replay point. That overrides whatever earlier volumes have
 //    past it, so nothing that a crash may have torn is ever needed.
+// 4. An entry keeps its position for good. A new history begins after the last one that was kept.
+// 5. A volume goes only if it is sure to have passed a limit, whatever the time of day has done.
 //
 // One thread at a time may add, one may save or trim, and one may index. Any may read.
 class Trail {
@@ -30,8 +32,11 @@ class Trail {
 
   Trail(Disk& disk, const TrailOptions& options) : disk_(disk), options_(options) {}
 
-  // Finds the files, and changes none. Entries up to `replayed` will not be added again.
-  void open(std::uint64_t history, Mark replayed);
+  // Finds the files, and changes none. Entries up to `replayed` will not be added again. If the
+  // folder has just been `adopted`, all of its log is of the earlier history, and stays so.
+  void open(std::uint64_t history, Mark replayed, bool adopted = false);
+  // Once that log has been replayed: what follows is of this history.
+  void enter(std::uint64_t history);
   // For a restore, in place of open(): the next entry follows this position. A later one of the
   // same history leaves a gap.
   void continue_at(TrailPosition position);
@@ -78,6 +83,9 @@ class Trail {
   [[nodiscard]] std::uint64_t bytes() const STRAKE_REQUIRES(mutex_);
   [[nodiscard]] std::uint64_t unsaved_bytes() const STRAKE_REQUIRES(mutex_);
   [[nodiscard]] bool save(const Volume& volume);
+  // Nothing until the time of day has run steadily for a while.
+  [[nodiscard]] std::optional<WallTime> settled_time();
+  [[nodiscard]] bool is_oldest_expired(WallTime now) const STRAKE_REQUIRES(mutex_);
   // Says whether it has gone on to work on the volume.
   [[nodiscard]] bool index(const Shelf& shelf, std::size_t place);
   void give_back_room(const Volume& volume);
@@ -88,6 +96,7 @@ class Trail {
 
   EntryPacker packer_;                 // For the thread that adds.
   std::optional<Time> retry_save_at_;  // For the one that saves, after a lack of room.
+  std::optional<std::pair<WallTime, Time>> last_clock_step_;  // Likewise. A start counts as one.
   std::optional<IndexMerger> merger_;  // These two are for the one that indexes.
   Time retry_index_at_ = Time::min();
   std::atomic<bool> may_need_indexing_ = true;

@@ -6,6 +6,14 @@ namespace strake::trail {
 namespace {
 
 constexpr auto trail_retry_period = std::chrono::seconds(1);
+// A machine that boots with a wrong clock has this long to put it right.
+constexpr auto clock_settling_time = std::chrono::hours(1);
+constexpr auto least_clock_step = std::chrono::minutes(1);
+
+// In seconds, since a limit may be too long for nanoseconds.
+std::chrono::seconds time_between(WallTime earlier, WallTime later) {
+  return std::chrono::floor<std::chrono::seconds>(later - earlier);
+}
 
 bool needs_saving(const Volume& volume) {
   return !volume.unsaved.empty() ||
@@ -83,16 +91,45 @@ Progress Trail::save_if_due() {
   return save() ? Progress::some : Progress::none;
 }
 
+std::optional<WallTime> Trail::settled_time() {
+  const WallTime now = disk_.now();
+  const Time steady = disk_.steady_now();
+  if (!last_clock_step_) last_clock_step_.emplace(now, steady);
+  auto& [wall_then, steady_then] = *last_clock_step_;
+  const Duration passed = steady - steady_then;
+  if (std::chrono::abs(now - wall_then - passed) > least_clock_step + passed / 1000) {
+    last_clock_step_.emplace(now, steady);
+    return std::nullopt;
+  }
+  return passed >= clock_settling_time ? std::optional(now) : std::nullopt;
+}
+
+// Its entries are older than any later volume. But a date that is before its own, or still to come,
+// is from a wrong clock. One that is only a little early cannot be told, and gains it nothing.
+bool Trail::is_oldest_expired(WallTime now) const {
+  const WallTime own = volumes_.front().name.begun;
+  const bool is_dated = own <= now;
+  if (is_dated && time_between(own, now) - options_.age_per_volume() <= options_.age) return false;
+  const auto later =
+      std::ranges::find_if(volumes_.begin() + 1, volumes_.end(), [&](const Volume& volume) {
+        return volume.name.begun <= now && (!is_dated || volume.name.begun >= own);
+      });
+  return later != volumes_.end() && time_between(later->name.begun, now) > options_.age;
+}
+
 Progress Trail::trim() {
   const WallTime now = disk_.now();
+  const std::optional<WallTime> settled = settled_time();
   MutexLock lock(mutex_);
   // Entries go by whole volumes, so none may span much of the age.
   const Volume& last = volumes_.back();
-  if (last.saved > 0 && now - last.name.begun > options_.age / TrailOptions::least_volumes) {
+  if (last.saved > 0 &&
+      std::chrono::abs(time_between(last.name.begun, now)) > options_.age_per_volume()) {
     begin_volume(Kind::entries, last.name.history, newest_);
   }
   while (volumes_.size() > 1 && (options_.keep_none() || bytes() > options_.bytes ||
-                                 now - volumes_[1].name.begun > options_.age)) {
+                                 (settled && is_oldest_expired(*settled)))) {
+    probe<"trail trimmed">();
     discard(volumes_.front());
     volumes_.erase(volumes_.begin());
   }
