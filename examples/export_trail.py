@@ -2,9 +2,9 @@
 
     STRAKE_URL=... python export_trail.py trail.db
 
-Kill it at any moment. It goes on from where it was, with nothing missed or repeated. `gaps` has each
-place where the trail lacked entries or a new history began, and `undone` has the exported commits
-that the database no longer knows of, as after a restore.
+Kill it at any moment. It goes on from where it was, with nothing missed or repeated. `gaps` has
+each place where the trail lacked entries or a new history began, and `undone` has the exported
+commits that the database no longer knows of, as after a restore.
 """
 
 import bisect

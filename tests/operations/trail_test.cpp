@@ -156,7 +156,8 @@ TEST_F(KeptTrail, LastsThroughBackupsAndRestoresWhichRefuseWhatTheyLeaveOut) {
   replace_database({"restore", backup});
   restored = connect_anew();
   EXPECT_THAT(labels_in_history(restored), ElementsAre("backed up", "first"));
-  EXPECT_NO_THROW(std::ignore = restored.commits(saved));
+  EXPECT_THROW(std::ignore = restored.commits(saved), TrailGap);
+  EXPECT_NO_THROW(all_after(restored, saved));
   EXPECT_THROW(std::ignore = restored.commits(original.back().position), HistoryDiscarded);
 }
 
