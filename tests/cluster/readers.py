@@ -149,7 +149,8 @@ def test_a_standby_obeys_each_change_of_rights_once_it_has_returned():
     assert read(sub, hull) == b"0"
     view = sub.begin_view(revision=revision)
     succeed(cluster.cli("ungrant", "sub", "read", "hull"))
-    assert error_of(view.read, hull) is strake.Denied
+    assert error_of(view.read, hull) is strake.SnapshotExpired
+    assert error_of(sub.begin_view(revision=revision).read, hull) is strake.Denied
 
     view = sub.begin_view(revision=revision)
     admin.drop_revision(revision)

@@ -4,10 +4,11 @@
 
 namespace strake::sim {
 
-RawClient::RawClient(World& world, std::string name)
+RawClient::RawClient(World& world, std::string name, std::string account)
     : station(world.add_workstation(std::move(name))),
       scheduler_(world.scheduler()),
-      link_(scheduler_, station) {
+      link_(scheduler_, station),
+      account_(std::move(account)) {
   link_.start(*this);
   link_.connect(1, {});
   scheduler_.wait_until([this] { return welcomed_ || closed_; }, 1s);
@@ -38,7 +39,7 @@ protocol::Standing RawClient::fetch(PageId page) {
 }
 
 void RawClient::on_connected(client::Link::Attempt /*attempt*/) {
-  link_.send(1, encode(protocol::Hello{.account = "engineer", .label = station.machine.name()}));
+  link_.send(1, encode(protocol::Hello{.account = account_, .label = station.machine.name()}));
 }
 
 void RawClient::on_frame(client::Link::Attempt /*attempt*/, Bytes bytes) {

@@ -8,7 +8,7 @@ namespace strake::sim {
 class RawClient final : private client::Link::Listener {
  public:
   // Waits for its welcome or refusal.
-  RawClient(World& world, std::string name);
+  RawClient(World& world, std::string name, std::string account = "engineer");
 
   // Renews the read lease too.
   void send(protocol::Request request, protocol::Disclosure disclosure = {});
@@ -31,6 +31,7 @@ class RawClient final : private client::Link::Listener {
 
   Scheduler& scheduler_;
   Link link_;
+  std::string account_;
   protocol::MessageNumber sent_ = 0;
   protocol::Key last_view_ = 1000;
   CommitNumber horizon_ = 0;

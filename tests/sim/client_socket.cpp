@@ -11,6 +11,7 @@ namespace {
 core::Peer peer_of(const protocol::Hello& hello, const std::string& address) {
   if (hello.label.starts_with("guest")) return {"guest", Role::read_only, address};
   if (hello.label.starts_with("editor")) return {"yard", Role::read_write, address};
+  if (hello.account.starts_with("limited")) return {hello.account, Role::limited, address};
   return {hello.account, Role::administrator, address};
 }
 

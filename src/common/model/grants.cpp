@@ -67,17 +67,29 @@ const AccountGroup* Grants::group(std::string_view name) const {
   return found != groups.end() && found->name == name ? &*found : nullptr;
 }
 
+std::span<const Grant> Grants::given_to(const std::string& who) const {
+  return std::ranges::equal_range(all, who, {}, &Grant::who);
+}
+
+std::vector<std::string> Grants::grantees_for(const std::string& account) const {
+  std::vector<std::string> grantees{account};
+  for (const AccountGroup& group : groups) {
+    if (std::ranges::binary_search(group.members, account)) grantees.push_back(group.name);
+  }
+  return grantees;
+}
+
 std::vector<Grant> Grants::held_by(const std::string& account) const {
   std::vector<Grant> held;
-  const auto add = [&](const std::string& who) {
-    std::ranges::copy(std::ranges::equal_range(all, who, {}, &Grant::who),
-                      std::back_inserter(held));
-  };
-  add(account);
-  for (const AccountGroup& group : groups) {
-    if (std::ranges::binary_search(group.members, account)) add(group.name);
-  }
+  for (const std::string& who : grantees_for(account))
+    std::ranges::copy(given_to(who), std::back_inserter(held));
   return held;
+}
+
+const Grant* grant_in(const GrantChange& change) {
+  if (const auto* given = std::get_if<GrantGiven>(&change)) return &given->grant;
+  const auto* taken = std::get_if<GrantTaken>(&change);
+  return taken != nullptr ? &taken->grant : nullptr;
 }
 
 bool narrows(const GrantChange& change) {

@@ -1,6 +1,7 @@
 #pragma once
 #include <compare>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -78,12 +79,18 @@ struct Grants {
   void forget(const std::string& account);
   // Null if there is none.
   [[nodiscard]] const AccountGroup* group(std::string_view name) const;
+  // Those that name this account or group.
+  [[nodiscard]] std::span<const Grant> given_to(const std::string& who) const;
+  // The account's name, and those of its groups.
+  [[nodiscard]] std::vector<std::string> grantees_for(const std::string& account) const;
   // The account's own, and those of its groups.
   [[nodiscard]] std::vector<Grant> held_by(const std::string& account) const;
 
   bool operator==(const Grants&) const = default;
 };
 
+// Null if the change is to a group.
+[[nodiscard]] const Grant* grant_in(const GrantChange& change);
 // Whether the change can take a right away from an account.
 [[nodiscard]] bool narrows(const GrantChange& change);
 // Whether whoever has the first right also has the second.

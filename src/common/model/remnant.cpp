@@ -41,6 +41,10 @@ Page Remnant::as_page() const {
   }));
 }
 
+bool Remnant::is_denial(const Page& page) {
+  return !page.whole() && parse(page.encoded()).loss.commit == Loss::forbidden;
+}
+
 Page Remnant::known_part(const Page& page) {
   return page.whole() ? page : parse(page.encoded()).objects;
 }

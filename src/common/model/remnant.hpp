@@ -42,6 +42,8 @@ struct Remnant {
   [[nodiscard]] Page as_page() const;
   // Whether anything is known of the page's objects.
   [[nodiscard]] bool tells_anything() const { return objects.size() > 0 || !loss.serials.is_all(); }
+  // Whether it was sent in place of a page that the account may not read.
+  [[nodiscard]] static bool is_denial(const Page& page);
   // The objects that are known, of any page.
   [[nodiscard]] static Page known_part(const Page& page);
 };

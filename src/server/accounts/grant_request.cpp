@@ -92,12 +92,6 @@ std::optional<AccountRecord> record_for(const NotedGrantChange& noted, const Acc
   return AccountRecord{.revision = accounts.revision + 1, .change = noted};
 }
 
-const Grant* grant_in(const GrantChange& change) {
-  if (const auto* given = std::get_if<GrantGiven>(&change)) return &given->grant;
-  const auto* taken = std::get_if<GrantTaken>(&change);
-  return taken != nullptr ? &taken->grant : nullptr;
-}
-
 std::string describe(const GrantChange& change, std::string_view resource) {
   if (const Grant* grant = grant_in(change)) {
     return fmt::format("{} {} {} on {}", grant->who, narrows(change) ? "loses" : "is granted",

@@ -13,7 +13,5 @@ namespace strake {
 
 // For the server's log and the trail. `resource` says what a grant is on.
 [[nodiscard]] std::string describe(const GrantChange& change, std::string_view resource);
-// Null for a change to a group.
-[[nodiscard]] const Grant* grant_in(const GrantChange& change);
 
 }  // namespace strake

@@ -9,10 +9,6 @@
 #include "coherence/page_counts.hpp"
 #include "model/role.hpp"
 
-namespace strake::core {
-class Access;
-}
-
 namespace strake::coherence {
 
 using SessionId = std::uint64_t;
@@ -31,8 +27,9 @@ class Holder {
     distrusted_until_ = until;
   }
 
+  [[nodiscard]] bool is_limited() const { return role_ == Role::limited; }
+
   const SessionId id;
-  std::shared_ptr<const core::Access> access;  // Set as it opens, if the account is limited.
   Mailbox mailbox;
 
  private:

@@ -35,7 +35,7 @@ std::optional<Mailbox::Arrival> Mailbox::arrive(protocol::ClientMessage& message
   for (const Key key : disclosure.anchored) {
     Snapshot state = visible_.pin();
     notices_.anchors.push_back({key, state.commit()});
-    add_view(key, std::move(state), now);
+    add_view(key, {std::move(state), now, rights_});
   }
   end_views(ended);
   if (const auto* fetch = std::get_if<protocol::Fetch>(&message.request)) {
@@ -216,12 +216,13 @@ std::optional<Mailbox::Recall> Mailbox::post_recall(PageId page, const PageRedo*
   return Recall{awaited_, read_lease_end_, std::exchange(notices_.answer, open_)};
 }
 
-void Mailbox::overrule(Key key, protocol::Failure failure, Time now) {
+void Mailbox::overrule(Key key, protocol::Failure failure,
+                       std::shared_ptr<const core::Rights> rights, Time now) {
   const Latched latched(latch_);
   if (!open_) return;
   Snapshot state = visible_.pin();
   notices_.losses.push_back({key, std::move(failure), state.commit()});
-  views_[key] = {std::move(state), now};
+  views_[key] = {std::move(state), now, std::move(rights)};
 }
 
 std::optional<ObjectId> Mailbox::overwritten(std::span<const protocol::PageObjects> reads) const {
@@ -249,14 +250,29 @@ MessageNumber Mailbox::first_waiting() const {
   return pending_replies_.first_request();
 }
 
-void Mailbox::open_view(Key key, Snapshot snapshot, Time now) {
+void Mailbox::set_rights(std::shared_ptr<const core::Rights> rights) {
   const Latched latched(latch_);
-  if (open_) add_view(key, std::move(snapshot), now);
+  rights_.swap(rights);
 }
 
-void Mailbox::add_view(Key key, Snapshot snapshot, Time now) {
+std::shared_ptr<const core::Rights> Mailbox::rights() const {
+  const Latched latched(latch_);
+  return rights_;
+}
+
+void Mailbox::open_view(Key key, View view) {
+  const Latched latched(latch_);
+  if (open_) add_view(key, std::move(view));
+}
+
+void Mailbox::let_resume(Key view) {
+  const Latched latched(latch_);
+  if (View* found = find_in(views_, view)) found->may_resume = true;
+}
+
+void Mailbox::add_view(Key key, View view) {
   require(views_.size() < limits_.views, "too many transactions are open");
-  require(views_.emplace(key, View{std::move(snapshot), now}).second, "a key is in use");
+  require(views_.emplace(key, std::move(view)).second, "a key is in use");
 }
 
 bool Mailbox::close_view(Key key) {
@@ -272,10 +288,15 @@ std::optional<Snapshot> Mailbox::hold_for_backup(Key key) {
   return view->snapshot = view->snapshot.for_backup();
 }
 
-std::optional<Snapshot> Mailbox::view(Key key) const {
+std::optional<Mailbox::View> Mailbox::find_view(Key key) const {
   const Latched latched(latch_);
   const View* view = find_in(views_, key);
-  return view != nullptr ? std::optional(view->snapshot) : std::nullopt;
+  return view != nullptr ? std::optional(*view) : std::nullopt;
+}
+
+std::optional<Snapshot> Mailbox::view(Key key) const {
+  auto view = find_view(key);
+  return view ? std::optional(std::move(view->snapshot)) : std::nullopt;
 }
 
 std::vector<std::pair<Key, Mailbox::View>> Mailbox::views() const {
@@ -312,7 +333,8 @@ void Mailbox::silence() {
 }
 
 void Mailbox::drop_all() {
-  if (RedoWish none; !answers_.empty()) parting_.message = next_message(0, none);
+  if (RedoWish none; !answers_.empty() || !notices_.losses.empty())
+    parting_.message = next_message(0, none);
   open_ = false;
   notices_ = {};
   changes_.clear();

@@ -42,7 +42,15 @@ class Mailbox {
   struct View {
     Snapshot snapshot;
     Time since;
+    std::shared_ptr<const core::Rights> rights;  // As it began. Null unless it is limited.
     bool for_backup = false;
+    bool of_revision = false;
+    // Whether a comparison from it is known to have begun under the same rights.
+    bool may_resume = false;
+
+    [[nodiscard]] Gathering gathering_for(protocol::Fetch&& fetch) && {
+      return {std::move(fetch), std::move(snapshot), std::move(rights)};
+    }
   };
   struct Arrival {
     MessageNumber number = 0;
@@ -65,7 +73,7 @@ class Mailbox {
   };
   // The last that a closed session is sent, in this order.
   struct Parting {
-    std::optional<protocol::ServerMessage> message;  // With the answers that were ready.
+    std::optional<protocol::ServerMessage> message;  // With the answers and losses that were ready.
     std::optional<protocol::Failure> farewell;
   };
   // A commit's change to a page, of which `holders` are told.
@@ -122,7 +130,8 @@ class Mailbox {
   // for.
   [[nodiscard]] std::optional<Recall> post_recall(PageId page, const PageRedo* redo, Time now);
   // N14: turns an update into a view of the visible state.
-  void overrule(Key key, protocol::Failure failure, Time now);
+  void overrule(Key key, protocol::Failure failure, std::shared_ptr<const core::Rights> rights,
+                Time now);
 
   // One of the objects that a change which the client has not seen may have overwritten.
   [[nodiscard]] std::optional<ObjectId> overwritten(
@@ -135,11 +144,17 @@ class Mailbox {
   // The first of those, or zero.
   [[nodiscard]] MessageNumber first_waiting() const;
 
-  void open_view(Key key, Snapshot snapshot, Time now);  // Throws Violation.
+  // A limited account's present rights, for the views that are anchored from now on.
+  void set_rights(std::shared_ptr<const core::Rights> rights);
+  [[nodiscard]] std::shared_ptr<const core::Rights> rights() const;
+
+  void open_view(Key key, View view);  // Throws Violation.
+  void let_resume(Key view);
   // Says whether it was open.
   bool close_view(Key key);
   // Makes the view a backup's: see Snapshot::for_backup(). Nothing if it is not open.
   [[nodiscard]] std::optional<Snapshot> hold_for_backup(Key key);
+  [[nodiscard]] std::optional<View> find_view(Key key) const;
   [[nodiscard]] std::optional<Snapshot> view(Key key) const;
   [[nodiscard]] std::vector<std::pair<Key, View>> views() const;
 
@@ -152,7 +167,7 @@ class Mailbox {
   [[nodiscard]] Parting take_parting();
 
  private:
-  void add_view(Key key, Snapshot snapshot, Time now) STRAKE_REQUIRES(latch_);
+  void add_view(Key key, View view) STRAKE_REQUIRES(latch_);
   [[nodiscard]] protocol::ServerMessage next_message(std::size_t pending_replies, RedoWish& wish)
       STRAKE_REQUIRES(latch_);
   void drop_all() STRAKE_REQUIRES(latch_);
@@ -172,6 +187,7 @@ class Mailbox {
   std::vector<protocol::Answer> answers_ STRAKE_GUARDED_BY(latch_);
   PendingReplyQueue pending_replies_ STRAKE_GUARDED_BY(latch_);
   SmallMap<Key, View, 2> views_ STRAKE_GUARDED_BY(latch_);
+  std::shared_ptr<const core::Rights> rights_ STRAKE_GUARDED_BY(latch_);
 
   MessageNumber received_ STRAKE_GUARDED_BY(latch_) = 0;
   MessageNumber sent_ STRAKE_GUARDED_BY(latch_) = 0;

@@ -7,7 +7,8 @@
 
 namespace strake::core {
 class HostServices;
-}
+class Rights;
+}  // namespace strake::core
 
 namespace strake::coherence {
 
@@ -15,6 +16,9 @@ namespace strake::coherence {
 struct Gathering {
   protocol::Fetch fetch;
   Snapshot state;
+  std::shared_ptr<const core::Rights> rights{};  // Its transaction's, if the account is limited.
+  // The pages whose locks were denied, sorted. They are not sent, whoever owns them by then.
+  std::vector<PageId> denied{};
   // A backup's bulk reads also check the stored images of cached pages. The mailbox sets this.
   bool checks_images = false;
 };

@@ -11,6 +11,7 @@
 #include "base/probe.hpp"
 #include "core/dispatch.hpp"
 #include "core/requests/requests.hpp"
+#include "core/rights/change_of_rights.hpp"
 #include "core/runner.hpp"
 #include "core/sessions/proofs.hpp"
 #include "core/sessions/shares.hpp"
@@ -368,8 +369,9 @@ std::variant<Core::Admitted, Failure> Core::on_open(Peer peer, const protocol::H
   Session& session = core.sessions.open(std::move(peer), hello, std::move(responder), now);
   std::optional<std::uint64_t> limited_tag;
   if (!reads_everything(session.peer.role)) {
-    session.holder->access = session.access = core.authority.access_for(session.peer.account);
-    limited_tag = session.access->rights_in_core()->tag();
+    session.rights = core.authority.rights_of(session.peer.account);
+    session.mailbox().set_rights(session.rights);
+    limited_tag = session.rights->tag();
   }
   core.settle(now);
   // A standby numbers its sessions by itself, so their keys would be those of the primary's.
@@ -446,14 +448,7 @@ void Core::change_accounts(AccountRecord record, std::function<void(Admission)> 
   if (core.halted) return;
   const Admission admission = core.store.admit_accounts(record);
   if (admission != Admission::granted) return done(admission);
-  std::vector<Session*> ended;
-  std::vector<std::string> losers = core.authority.take(record);
-  for (const auto& [account, sessions] : core.sessions.by_account()) {
-    if (std::ranges::binary_search(losers, account.second)) {
-      ended.insert(ended.end(), sessions.begin(), sessions.end());
-    }
-  }
-  std::ranges::sort(ended, {}, &Session::id);
+  auto [losers, ended] = change_rights(core, record, now);
   for (Session* session : ended) core.end(*session, now);
   core.account_changer.begin(std::move(record), std::move(losers), ended, std::move(done));
   core.settle(now);
@@ -464,11 +459,8 @@ void Core::on_followed(const Followed& followed, Time now) {
   for (const auto& [index, extent] : followed.extents) core.space.follow(index, extent);
   for (const AccountRecord& record : followed.accounts) {
     if (core.authority.has_taken(record)) continue;
-    const std::vector<std::string> losers = core.authority.take(record);
-    const auto loses = [&](const Session& session) {
-      return std::ranges::binary_search(losers, session.peer.account);
-    };
-    core.expel_if(loses, farewell_for(record), now);
+    for (Session* session : change_rights(core, record, now).sessions)
+      core.expel(*session, farewell_for(record), now);
   }
   core.settle(now);
 }

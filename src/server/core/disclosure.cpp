@@ -1,5 +1,6 @@
 #include "core/disclosure.hpp"
 
+#include "core/rights/screen.hpp"
 #include "core/turns.hpp"
 
 namespace strake::core {
@@ -11,6 +12,7 @@ void start(const Exchange& exchange, protocol::Begin& begin, bool enclosed) {
   const auto& [core, session, requester, now] = exchange;
   exchange.require_new(begin.key);
   require(begin.label.size() <= limits::label, "a label is too long");
+  if (session.rights) screen_begin(*session.rights, begin);
   Transaction& transaction = core.transactions.begin(session, begin, now);
   if (begin.lost_over) core.reruns.note(describe(session, begin.label), *begin.lost_over, now);
   if (!exchange.may_write()) return;
@@ -80,6 +82,7 @@ std::vector<PageObjects> take_in_disclosure(const Exchange& exchange,
             "its reads are out of order");
     Transaction* transaction = exchange.running(progress.key);
     if (transaction == nullptr) continue;  // C6: one that has lost takes no more locks.
+    if (session.rights) screen_progress(*transaction, progress);
     if (!core.transactions.verify_reads(*transaction, progress.read)) continue;
     if (!core.adoptions.adopt(*transaction, progress.adopted, now)) continue;
     if (commit != nullptr && commit->key == progress.key && transaction->parts.empty()) {

@@ -15,11 +15,10 @@ void dispatch(Parts& core, Session& session, MessageNumber number, protocol::Cli
     if (core.settings.on_standby) core.publisher.catch_up();
     if (!is_for_readers(message.request)) return exchange.reply(protocol::only_reads());
   }
-  if (session.access) screen_disclosure(*exchange.rights(), message.disclosure);
   std::vector<protocol::PageObjects> last_reads = take_in_disclosure(exchange, message);
   core.callbacks.on_answer(session, message.seen, now);
   core.waits.on_answer(session, now);
-  if (session.access && !screen_request(exchange, message.request)) return;
+  if (session.rights && !screen_request(exchange, message.request)) return;
   const auto carry_out = [&]<class Request>(Request& request) {
     if constexpr (std::is_same_v<Request, protocol::Commit>) {
       answer(exchange, request, last_reads, weigh);

@@ -39,15 +39,12 @@ struct Exchange {
   void reply(protocol::Reply reply) const { core.sessions.reply(requester, std::move(reply)); }
   [[nodiscard]] bool may_write() const { return strake::may_write(session.peer.role); }
   [[nodiscard]] bool may_write(PageId page) const {
-    return session.access ? rights()->allow(Right::write, page) : may_write();
+    return session.rights ? session.rights->allow(Right::write, page) : may_write();
   }
-  // Null unless the account is limited. The second is for a reply that is made outside the core.
-  [[nodiscard]] const Rights* rights() const {
-    return session.access ? session.access->rights_in_core() : nullptr;
-  }
-  [[nodiscard]] std::shared_ptr<const Rights> shared_rights() const {
-    return rights_in(session.access);
-  }
+  // Null unless the account is limited. A view has its own. The second is for a reply that is made
+  // outside the core.
+  [[nodiscard]] const Rights* rights() const { return session.rights.get(); }
+  [[nodiscard]] std::shared_ptr<const Rights> shared_rights() const { return session.rights; }
   [[nodiscard]] bool is_administrator() const { return session.peer.role == Role::administrator; }
 
   void require_new(Key key) const {

@@ -2,9 +2,12 @@
 
 namespace strake::core {
 
-void answer_locked(Parts& core, Requester requester, protocol::Fetch&& fetch, Duration waited) {
+void answer_locked(Parts& core, const Transaction& transaction, MessageNumber request,
+                   protocol::Fetch&& fetch, std::vector<PageId> denied, Duration waited) {
   core.fetch_locks.add(waited);
-  core.sessions.reply_with(requester, coherence::Gathering{std::move(fetch), core.visible.pin()});
+  core.sessions.reply_with({transaction.session, request},
+                           coherence::Gathering{std::move(fetch), core.visible.pin(),
+                                                transaction.owner.rights, std::move(denied)});
 }
 
 void run_transaction(Parts& core, Transaction& transaction, Time now) {
@@ -16,11 +19,11 @@ void run_transaction(Parts& core, Transaction& transaction, Time now) {
     const Duration waited = transaction.timeline.enter(Timeline::Stage::none, now);
     Transaction::Step step = std::move(transaction.steps.front());
     transaction.steps.pop_front();
-    const Requester requester{transaction.session, step.request};
     if (auto* fetch = std::get_if<protocol::Fetch>(&step.then)) {
-      answer_locked(core, requester, std::move(*fetch), waited);
+      answer_locked(core, transaction, step.request, std::move(*fetch), std::move(step.denied),
+                    waited);
     } else if (const auto* list = std::get_if<protocol::ListPages>(&step.then)) {
-      core.sessions.reply(requester,
+      core.sessions.reply({transaction.session, step.request},
                           core.occupancy.list(list->file, core.publisher.witness().commit));
     }
   }

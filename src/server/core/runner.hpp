@@ -4,7 +4,8 @@
 namespace strake::core {
 
 // Answers an update's fetch, which has its locks after a wait of this long.
-void answer_locked(Parts& core, Requester requester, protocol::Fetch&& fetch, Duration waited);
+void answer_locked(Parts& core, const Transaction& transaction, MessageNumber request,
+                   protocol::Fetch&& fetch, std::vector<PageId> denied, Duration waited);
 
 // Takes a transaction through its steps and its commit, until it must wait. It may be destroyed.
 void run_transaction(Parts& core, Transaction& transaction, Time now);

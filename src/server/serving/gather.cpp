@@ -27,15 +27,17 @@ struct Item {
 using Items = SmallVector<Item, 32>;
 
 // Gives each reply its version, and lists those whose client may lack something.
-void list_outdated(PageSource& source, std::span<const PageRequest> requests,
-                   std::vector<PageReply>& replies, bool upkeep, Items& items) {
+void list_outdated(PageSource& source, const coherence::Gathering& gathering, bool upkeep,
+                   std::vector<PageReply>& replies, Items& items) {
+  const auto& requests = upkeep ? gathering.fetch.upkeep : gathering.fetch.pages;
   if (requests.empty()) return;
   source.warm(requests, [](const PageRequest& request) { return request.page; });
   replies.reserve(requests.size());
   for (const PageRequest& request : requests) {
     PageReply& reply = replies.emplace_back();
     reply.page = request.page;
-    if (source.forbids(request.page)) {
+    if (source.forbids(request.page) ||
+        std::ranges::binary_search(gathering.denied, request.page)) {
       reply.covers = ObjectSet::all();
       reply.content = source.denial_of(request.page, /*explained=*/!upkeep);
       continue;
@@ -202,15 +204,15 @@ bool add_extras(PageSource& source, PartMaker& parts, const protocol::Fetch& fet
 }
 
 // Each step is taken for every page before the next, so that their memory misses overlap.
-std::optional<protocol::Pages> gather(Store& store, const core::Rights* rights,
-                                      const coherence::Gathering& gathering, PageId page_limit,
-                                      ImageRoom& room, DiskAccess* disk, PartMaker& parts) {
+std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& gathering,
+                                      PageId page_limit, ImageRoom& room, DiskAccess* disk,
+                                      PartMaker& parts) {
   const protocol::Fetch& fetch = gathering.fetch;
-  PageSource source(store, rights, gathering.state, fetch.bulk, disk, &room);
+  PageSource source(store, gathering.rights.get(), gathering.state, fetch.bulk, disk, &room);
   protocol::Pages pages{.page_limit = page_limit};
   Items items;
-  list_outdated(source, fetch.pages, pages.pages, false, items);
-  list_outdated(source, fetch.upkeep, pages.upkeep, true, items);
+  list_outdated(source, gathering, /*upkeep=*/false, pages.pages, items);
+  list_outdated(source, gathering, /*upkeep=*/true, pages.upkeep, items);
   if (!find_images(source, parts, fetch.bulk, items)) return std::nullopt;
   const bool all_fitted = fill(parts, items);
   if (!add_extras(source, parts, fetch, /*may_guess=*/all_fitted, pages)) return std::nullopt;
@@ -221,18 +223,17 @@ std::optional<protocol::Pages> gather(Store& store, const core::Rights* rights,
 
 }  // namespace
 
-protocol::Pages gather(Store& store, const core::Rights* rights,
-                       const coherence::Gathering& gathering, PageId page_limit, ImageRoom& room,
-                       DiskAccess& disk) {
+protocol::Pages gather(Store& store, const coherence::Gathering& gathering, PageId page_limit,
+                       ImageRoom& room, DiskAccess& disk) {
   PartMaker parts;
-  return *gather(store, rights, gathering, page_limit, room, &disk, parts);
+  return *gather(store, gathering, page_limit, room, &disk, parts);
 }
 
-std::optional<protocol::Pages> try_gather(Store& store, const core::Rights* rights,
-                                          const coherence::Gathering& gathering, PageId page_limit,
-                                          ImageRoom& room, PartMaker::Memory& memory) {
+std::optional<protocol::Pages> try_gather(Store& store, const coherence::Gathering& gathering,
+                                          PageId page_limit, ImageRoom& room,
+                                          PartMaker::Memory& memory) {
   PartMaker parts(memory);
-  return gather(store, rights, gathering, page_limit, room, nullptr, parts);
+  return gather(store, gathering, page_limit, room, nullptr, parts);
 }
 
 }  // namespace strake::serving

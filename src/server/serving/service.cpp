@@ -66,7 +66,7 @@ class Service::State {
     if (!arrival) return false;
     if (fetch != nullptr && fetch->aims_at_leaf()) {
       const Snapshot state = visible_.pin();
-      const auto rights = core::rights_in(holder.access);
+      const auto rights = holder.mailbox.rights();
       PageSource source(dependencies_.store, rights.get(), state, false, nullptr);
       aim_at_leaf(source, *fetch);
     }
@@ -77,8 +77,7 @@ class Service::State {
       return true;
     }
     if (auto& view = arrival->view) {
-      holder.mailbox.post(
-          {arrival->number, coherence::Gathering{std::move(*fetch), std::move(view->snapshot)}});
+      holder.mailbox.post({arrival->number, std::move(*view).gathering_for(std::move(*fetch))});
     } else if (is_ping) {
       holder.mailbox.post(arrival->number, protocol::Done{});
     }

@@ -125,8 +125,8 @@ bool Session::try_finish(const PendingReply& pending_reply, Time began) {
   const auto& gathering = std::get<Gathering>(pending_reply.work);
   PartMaker::Memory memory;  // NOLINT(*-member-init): only what is written is read.
   auto reply = or_failure([&]() -> std::optional<protocol::Reply> {
-    return try_gather(dependencies_.store, core::rights_in(holder_->access).get(), gathering,
-                      dependencies_.page_limit, dependencies_.images, memory);
+    return try_gather(dependencies_.store, gathering, dependencies_.page_limit,
+                      dependencies_.images, memory);
   });
   if (!reply) return false;
   core::Traffic& traffic = dependencies_.traffic;
@@ -153,8 +153,8 @@ void Session::finish_on_disk(const PendingReply& pending_reply, const Job::Turn&
     DiskAccess disk(dependencies_.host, dependencies_.host_services, each_wait);
     reply = or_failure([&]() -> protocol::Reply {
       dependencies_.store.check_images(to_check);
-      return gather(dependencies_.store, core::rights_in(holder_->access).get(), gathering,
-                    dependencies_.page_limit, dependencies_.images, disk);
+      return gather(dependencies_.store, gathering, dependencies_.page_limit, dependencies_.images,
+                    disk);
     });
   };
   if (to_check.empty()) {
@@ -256,7 +256,7 @@ void Session::track(const Gathering& gathering, protocol::Pages& pages) {
 void Session::send(protocol::ServerMessage message) {
   message.seen = told_seen_ = seen_;
   dependencies_.traffic.messages_sent.fetch_add(1, std::memory_order_relaxed);
-  dependencies_.traffic.failures.note(message, holder_->access != nullptr);
+  dependencies_.traffic.failures.note(message, holder_->is_limited());
   transport_->send(std::move(message));
 }
 

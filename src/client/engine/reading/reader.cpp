@@ -6,6 +6,7 @@
 
 #include "base/probe.hpp"
 #include "model/limits.hpp"
+#include "model/remnant.hpp"
 #include "model/stub.hpp"
 
 namespace strake::client {
@@ -67,6 +68,8 @@ std::optional<Object> Reader::find(Lock& lock, ObjectId id, bool for_update) {
       return find_in_page(part->image, serial);
     }
     fetch_object(lock, id, for_update);
+    const Part* sent = footprint_.locking ? held_part(page_of(id)) : nullptr;
+    if (sent != nullptr && Remnant::is_denial(sent->image)) Remnant::of(sent->image)->loss.raise();
   }
 }
 

@@ -7,6 +7,7 @@
 #include "base/probe.hpp"
 #include "engine/reading/reader.hpp"
 #include "model/limits.hpp"
+#include "model/remnant.hpp"
 #include "model/stub.hpp"
 
 namespace strake::client {
@@ -258,6 +259,7 @@ void Reader::hold_fetched(const protocol::PageRequest& request, const Part& part
   Footprint::Hold& hold = footprint_.holds[request.page];
   hold.cached_in = 0;
   if (hold.part || keep) replace(request.page, hold.part, part, hold.locked);
+  if (Remnant::is_denial(part.image)) return;  // The server has locked nothing.
   hold.locked.add(hold.covered ? ObjectSet::all() : request.objects);
 }
 

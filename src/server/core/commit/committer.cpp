@@ -196,8 +196,8 @@ Ruling Committer::admit(Transaction& transaction) {
         Cause::unavailable,
         "the server requires its archive, which is stuck or behind; see `strake status`"};
   }
-  if (const auto& access = transaction.owner.access) {
-    if (auto denied = denial_of_large_objects(*access->rights_in_core(), transaction.parts)) {
+  if (const auto& rights = transaction.owner.rights) {
+    if (auto denied = denial_of_large_objects(*rights, transaction.parts)) {
       return std::move(*denied);
     }
   }

@@ -26,7 +26,7 @@ void answer(const Exchange& exchange, const protocol::TakePages& take) {
           requester, Failure{Cause::limit_exceeded, "the database has used all its page numbers"});
     }
     if (Session& taker = *core.sessions.find(requester.session);
-        taker.access && is_system(fresh->file)) {
+        taker.rights && is_system(fresh->file)) {
       taker.unnamed_pages.add(boost::icl::interval<PageId>::closed(
           fresh->run.first, fresh->run.first + (fresh->run.count - 1)));
     }

@@ -2,6 +2,7 @@
 #include <forward_list>
 
 #include "core/requests/requests.hpp"
+#include "core/rights/screen.hpp"
 #include "core/runner.hpp"
 #include "core/turns.hpp"
 
@@ -18,16 +19,16 @@ void add_step(const Exchange& exchange, Transaction& transaction, Transaction::S
 
 void answer(const Exchange& exchange, protocol::Fetch& fetch) {
   const auto& [core, session, requester, now] = exchange;
-  if (auto state = session.mailbox().view(fetch.key)) {
-    return core.sessions.reply_with(requester,
-                                    coherence::Gathering{std::move(fetch), std::move(*state)});
-  }
+  if (auto view = session.mailbox().find_view(fetch.key))
+    return core.sessions.reply_with(requester, std::move(*view).gathering_for(std::move(fetch)));
   Transaction* transaction = exchange.running_or_reply(fetch.key);
   if (transaction == nullptr) return;
   if (transaction->lock_count() > 0) {
     const Duration travel = std::min(session.round_trip, core.settings.longest_patience);
     transaction->wait.delays.add(now - travel, travel, core.settings.longest_patience);
   }
+  std::vector<PageId> denied;
+  if (session.rights) denied = screen_fetch(*transaction, fetch);
   Wishes wishes;
   std::forward_list<ObjectSet> write_locks;
   for (protocol::PageRequest& request : fetch.pages) {
@@ -48,10 +49,12 @@ void answer(const Exchange& exchange, protocol::Fetch& fetch) {
     }
   }
   if (core.transactions.lock_at_once(*transaction, wishes, now))
-    return answer_locked(core, requester, std::move(fetch), {});
+    return answer_locked(core, *transaction, requester.request, std::move(fetch), std::move(denied),
+                         {});
   Transaction::Step step = Transaction::Step::taking(wishes);
   step.request = requester.request;
   step.then = std::move(fetch);
+  step.denied = std::move(denied);
   add_step(exchange, *transaction, std::move(step));
 }
 

@@ -27,21 +27,28 @@ class RevisionRequests : private Exchange {
     require(join.revision.name.size() <= limits::revision_name, "a revision's name is too long");
     const auto revision = core.store.open_revision(join.revision);
     if (!revision || revision->state.commit() > visible()) return reply(absence_of(join.revision));
-    session.mailbox().open_view(join.key, revision->state, now);
+    session.mailbox().open_view(
+        join.key,
+        {.snapshot = revision->state, .since = now, .rights = session.rights, .of_revision = true});
     reply(protocol::Joined{revision->state.commit(), revision->id});
   }
 
   void operator()(const protocol::Compare& request) {
-    const auto from = session.mailbox().view(request.from);
-    const auto to = session.mailbox().view(request.to);
+    const auto from = session.mailbox().find_view(request.from);
+    const auto to = session.mailbox().find_view(request.to);
     if (!from || !to) {
       return reply(Failure{Cause::snapshot_expired, "a view that was being compared has ended"});
     }
-    Comparison comparison{*from, *to, request.what, shared_rights()};
+    Comparison comparison{from->snapshot, to->snapshot, request.what, to->rights};
     const auto* objects = std::get_if<protocol::Compare::Objects>(&request.what);
     std::optional<FileId> file = objects != nullptr ? objects->file : std::nullopt;
     require(!file || !is_system(*file), "it compares the library's own objects");
     if (std::holds_alternative<protocol::Compare::Keys>(request.what)) file = tree_file;
+    if (!file && to->rights) {
+      // It leaves out what is forbidden, so all of its replies must have the same rights.
+      if (request.first != 0 && !from->may_resume) return reply(outlived_its_rights());
+      session.mailbox().let_resume(request.from);
+    }
     if (!file) {
       const auto count = static_cast<ExtentIndex>(core.space.all().size());
       add_stretches(std::views::iota(ExtentIndex{0}, count), request.first, comparison);

@@ -34,7 +34,7 @@ void answer(const Exchange& exchange, const protocol::JoinSnapshot& join) {
                 "one, and keep it open while others use its token"});
   }
   probe<"snapshot joined">();
-  session.mailbox().open_view(join.key, *state, now);
+  session.mailbox().open_view(join.key, {*state, now, session.rights});
   exchange.reply(protocol::Done{});
 }
 

@@ -32,13 +32,34 @@ const char* verb_for(Right right) {
 
 }  // namespace
 
-Rights::Rights(std::string account, std::uint64_t tag, std::span<const Grant> held,
-               const storage::PageOwners& owners, CatalogueNames& names)
-    : account_(std::move(account)), tag_(tag), owners_(owners), names_(names) {
-  for (const auto& [who, resource, right] : held) {
+GrantTable::GrantTable(std::span<const Grant> grants) {
+  for (const auto& [who, resource, right] : grants) {
+    grants_.emplace_back(resource, right);
     (resource.kind == Resource::Kind::file ? files_ : indexes_)[resource.id] |= bits_within(right);
+    digest_ += digest_of(fmt::format("{} {} {}", fmt::underlying(resource.kind), resource.id,
+                                     fmt::underlying(right)));
   }
 }
+
+bool GrantTable::allows(Right right, Resource resource) const {
+  const RightSet* held =
+      find_in(resource.kind == Resource::Kind::file ? files_ : indexes_, resource.id);
+  return held != nullptr && (*held & bit_of(right)) != 0;
+}
+
+bool GrantTable::allows_writing_any(Resource::Kind kind) const {
+  return std::ranges::any_of(grants_, [&](const auto& grant) {
+    return grant.first.kind == kind && grant.second == Right::write;
+  });
+}
+
+Rights::Rights(std::string account, std::uint64_t tag, Tables tables,
+               const storage::PageOwners& owners, CatalogueNames& names)
+    : account_(std::move(account)),
+      tag_(tag),
+      tables_(std::move(tables)),
+      owners_(owners),
+      names_(names) {}
 
 bool Rights::allow(Right right, Resource resource) const {
   using enum Resource::Kind;
@@ -48,8 +69,8 @@ bool Rights::allow(Right right, Resource resource) const {
     // The screen lets it change only the keys of the tree of uploads, and no node.
     return right == Right::read || resource.id == uploads_root;
   }
-  const RightSet* held = find_in(resource.kind == file ? files_ : indexes_, resource.id);
-  return held != nullptr && (*held & bit_of(right)) != 0;
+  return std::ranges::any_of(tables_,
+                             [&](const auto& table) { return table->allows(right, resource); });
 }
 
 bool Rights::allow(Right right, PageId page) const {
@@ -58,19 +79,22 @@ bool Rights::allow(Right right, PageId page) const {
 }
 
 bool Rights::allow_writing_any(Resource::Kind kind) const {
-  return std::ranges::any_of(
-      kind == Resource::Kind::file ? files_ : indexes_,
-      [](const auto& entry) { return (entry.second & bit_of(Right::write)) != 0; });
+  return std::ranges::any_of(tables_,
+                             [&](const auto& table) { return table->allows_writing_any(kind); });
 }
 
 bool Rights::include(const Rights& others) const {
-  const auto covers = [](const auto& own, const auto& theirs) {
-    return std::ranges::all_of(theirs, [&](const auto& entry) {
-      const RightSet* held = find_in(own, entry.first);
-      return held != nullptr && (*held & entry.second) == entry.second;
-    });
-  };
-  return covers(files_, others.files_) && covers(indexes_, others.indexes_);
+  const auto is_allowed = [&](const auto& grant) { return allow(grant.second, grant.first); };
+  return std::ranges::all_of(others.tables_, [&](const auto& table) {
+    return std::ranges::count(tables_, table) > 0 ||
+           std::ranges::all_of(table->grants(), is_allowed);
+  });
+}
+
+std::uint64_t Rights::digest() const {
+  std::uint64_t sum = tag_;
+  for (const auto& table : tables_) sum += table->digest();
+  return sum;
 }
 
 Failure Rights::denial(Right right, Resource resource) const {

@@ -1,5 +1,7 @@
 #include "core/rights/authority.hpp"
 
+#include <algorithm>
+
 namespace strake::core {
 
 Authority::Authority(Store& store)
@@ -10,35 +12,50 @@ std::shared_ptr<const Rights> Authority::rights_of(const std::string& account) {
   const std::uint64_t digest =
       digest_of(found != accounts_.by_name.end() ? found->second.salt : account);
   const std::uint64_t tag = digest | 1;  // Zero is every other account's.
-  return std::make_shared<const Rights>(account, tag, accounts_.grants.held_by(account), owners_,
-                                        names_);
-}
-
-std::shared_ptr<const Access> Authority::access_for(const std::string& account) {
-  std::weak_ptr<Access>& known = in_use_[account];
-  std::shared_ptr<Access> access = known.lock();
-  if (!access) known = access = std::make_shared<Access>(rights_of(account));
-  return access;
+  Rights::Tables tables;
+  for (const std::string& who : accounts_.grants.grantees_for(account)) {
+    const std::span<const Grant> given = accounts_.grants.given_to(who);
+    if (given.empty()) continue;
+    std::weak_ptr<const GrantTable>& known = tables_[who];
+    std::shared_ptr<const GrantTable> table = known.lock();
+    if (!table) known = table = std::make_shared<const GrantTable>(given);
+    tables.push_back(std::move(table));
+  }
+  return std::make_shared<const Rights>(account, tag, std::move(tables), owners_, names_);
 }
 
 std::vector<std::string> Authority::take(const AccountRecord& record) {
+  std::vector<std::string> concerned = prepare_for(record);
   apply_record(accounts_, record);
+  std::ranges::sort(concerned);
+  concerned.erase(std::ranges::unique(concerned).begin(), concerned.end());
+  return concerned;
+}
+
+std::vector<std::string> Authority::prepare_for(const AccountRecord& record) {
+  if (const auto* noted = std::get_if<NotedGrantChange>(&record.change))
+    return prepare_for(noted->change);
   if (const auto* revoked = std::get_if<AccountRevoked>(&record.change)) {
-    in_use_.erase(revoked->name);
+    tables_.erase(revoked->name);
     return {revoked->name};
   }
-  std::vector<std::string> narrowed;
-  if (!std::holds_alternative<NotedGrantChange>(record.change) && !replaces_all(record))
-    return narrowed;
-  std::erase_if(in_use_, [](const auto& entry) { return entry.second.expired(); });
-  for (const auto& [account, known] : in_use_) {
-    const std::shared_ptr<Access> access = known.lock();
-    if (!access) continue;
-    auto rights = rights_of(account);
-    if (!rights->include(*access->rights_in_core())) narrowed.push_back(account);
-    access->set(std::move(rights));
+  std::vector<std::string> limited;
+  if (!replaces_all(record)) return limited;
+  tables_.clear();
+  for (const auto& [name, account] : accounts_.by_name) {
+    if (account.role == Role::limited) limited.push_back(name);
   }
-  return narrowed;
+  return limited;
+}
+
+std::vector<std::string> Authority::prepare_for(const GrantChange& change) {
+  if (const auto* joined = std::get_if<GroupJoined>(&change)) return joined->accounts;
+  if (const auto* left = std::get_if<GroupLeft>(&change)) return left->accounts;
+  const Grant* grant = grant_in(change);
+  const std::string& who = grant != nullptr ? grant->who : std::get<GroupDropped>(change).group;
+  tables_.erase(who);
+  const AccountGroup* group = accounts_.grants.group(who);
+  return group != nullptr ? group->members : std::vector{who};
 }
 
 }  // namespace strake::core

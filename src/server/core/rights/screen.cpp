@@ -7,35 +7,38 @@ namespace {
 
 using Denial = std::optional<Failure>;
 
-void keep_allowed(const Rights& rights, Right right, std::vector<protocol::PageObjects>& parts) {
-  std::erase_if(parts, [&](const auto& part) { return !rights.allow(right, part.page); });
+// Says how many it dropped.
+template <class Part>
+std::size_t keep_allowed(const Rights& rights, Right right, std::vector<Part>& parts) {
+  return std::erase_if(parts, [&](const Part& part) { return !rights.allow(right, part.page); });
 }
 
-void screen_begin(const Rights& rights, protocol::Begin& begin) {
-  keep_allowed(rights, Right::read, begin.expected);
-  std::erase_if(begin.reserved,
-                [&](const auto& part) { return !rights.allow(Right::read, part.page); });
-  for (protocol::Reserved& part : begin.reserved) {
-    if (!rights.allow(Right::write, part.page)) part.written = {};
+// A request that is made for a view is judged by that view's rights.
+std::shared_ptr<const Rights> rights_for(const Session& session, const protocol::Request& request) {
+  std::optional<Mailbox::View> view;
+  if (const auto* list = std::get_if<protocol::ListPages>(&request)) {
+    view = session.mailbox().find_view(list->key);
+  } else if (const auto* compare =
+                 std::get_if<protocol::Compare>(std::get_if<protocol::RevisionRequest>(&request))) {
+    view = session.mailbox().find_view(compare->to);
   }
-  if (!rights.allow(Right::write, page_of(begin.last_loss))) begin.last_loss = {};
+  return view ? view->rights : session.rights;
 }
 
 // These name no file's contents, or their answers are cut down to what the account may read.
 template <class Request>
 constexpr bool is_harmless = boost::mp11::mp_contains<
     boost::mp11::mp_list<std::monostate, protocol::Ping, protocol::Goodbye, protocol::Identify,
-                         protocol::Enclose, protocol::AskOutcome, protocol::JoinSnapshot,
-                         protocol::CheckChunks, protocol::AskAside, protocol::ListCheckOuts,
-                         protocol::ListRevisions, protocol::JoinRevision, protocol::UnknownRequest>,
+                         protocol::Fetch, protocol::Enclose, protocol::AskOutcome,
+                         protocol::JoinSnapshot, protocol::CheckChunks, protocol::AskAside,
+                         protocol::ListCheckOuts, protocol::ListRevisions, protocol::JoinRevision,
+                         protocol::UnknownRequest>,
     Request>::value;
 
 class RequestScreen {
  public:
-  explicit RequestScreen(const Exchange& exchange)
-      : exchange_(exchange),
-        rights_(*exchange.rights()),
-        unnamed_(exchange.session.unnamed_pages) {}
+  RequestScreen(const Exchange& exchange, const Rights& rights)
+      : exchange_(exchange), rights_(rights), unnamed_(exchange.session.unnamed_pages) {}
 
   template <class Request>
   Denial operator()(const Request& /*request*/) const {
@@ -43,15 +46,12 @@ class RequestScreen {
     return rights_.denial("see the status, dump the database or administer it");
   }
 
-  // The reply says which of the pages are forbidden.
-  Denial operator()(protocol::Fetch& fetch) const {
-    for (protocol::PageRequest& request : fetch.pages) {
-      if (!rights_.allow(Right::read, request.page)) request.objects = {};
-    }
-    return std::nullopt;
+  Denial operator()(const protocol::ListPages& list) const {
+    Denial denial = need(Right::read, list.file);
+    Transaction* update = denial ? exchange_.running(list.key) : nullptr;
+    if (update != nullptr) update->was_denied = true;
+    return denial;
   }
-
-  Denial operator()(const protocol::ListPages& list) const { return need(Right::read, list.file); }
 
   Denial operator()(const protocol::TakePages& take) const {
     if (!take.file) return rights_.denial("create files");
@@ -142,23 +142,43 @@ class RequestScreen {
 
 }  // namespace
 
-void screen_disclosure(const Rights& rights, protocol::Disclosure& disclosure) {
-  for (protocol::Begin& begin : disclosure.begun) screen_begin(rights, begin);
-  for (protocol::Progress& progress : disclosure.progress) {
-    keep_allowed(rights, Right::read, progress.read);
-    keep_allowed(rights, Right::write, progress.written);
-    keep_allowed(rights, Right::write, progress.adopted);
-    std::erase_if(progress.trades, [&](const protocol::Trade& trade) {
-      return !rights.allow(Right::read, trade.leaf) ||
-             (!trade.absent.empty() && !rights.allow(Right::read, trade.root));
-    });
+void screen_begin(const Rights& rights, protocol::Begin& begin) {
+  keep_allowed(rights, Right::read, begin.expected);
+  keep_allowed(rights, Right::read, begin.reserved);
+  for (protocol::Reserved& part : begin.reserved) {
+    if (!rights.allow(Right::write, part.page)) part.written = {};
   }
+  if (!rights.allow(Right::write, page_of(begin.last_loss))) begin.last_loss = {};
 }
 
-bool screen_request(const Exchange& exchange, protocol::Request& request) {
-  const RequestScreen screen(exchange);
-  auto* fetch = std::get_if<protocol::Fetch>(&request);
-  Denial denial = fetch != nullptr ? screen(*fetch) : std::visit(screen, std::as_const(request));
+void screen_progress(Transaction& update, protocol::Progress& progress) {
+  const Rights& rights = *update.owner.rights;
+  const auto is_forbidden = [&](const protocol::Trade& trade) {
+    return !rights.allow(Right::read, trade.leaf) ||
+           (!trade.absent.empty() && !rights.allow(Right::read, trade.root));
+  };
+  const std::size_t dropped = keep_allowed(rights, Right::read, progress.read) +
+                              keep_allowed(rights, Right::write, progress.written) +
+                              keep_allowed(rights, Right::write, progress.adopted) +
+                              std::erase_if(progress.trades, is_forbidden);
+  update.was_denied |= dropped > 0;
+}
+
+std::vector<PageId> screen_fetch(Transaction& update, protocol::Fetch& fetch) {
+  std::vector<PageId> denied;
+  for (protocol::PageRequest& request : fetch.pages) {
+    if (request.objects.empty() || update.owner.rights->allow(Right::read, request.page)) continue;
+    request.objects = {};
+    denied.push_back(request.page);
+  }
+  update.was_denied |= !denied.empty();
+  std::ranges::sort(denied);
+  return denied;
+}
+
+bool screen_request(const Exchange& exchange, const protocol::Request& request) {
+  const auto rights = rights_for(exchange.session, request);
+  Denial denial = std::visit(RequestScreen(exchange, *rights), request);
   if (!denial) return true;
   exchange.reply(std::move(*denial));
   return false;

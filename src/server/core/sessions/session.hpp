@@ -16,7 +16,7 @@ using protocol::Failure;
 using protocol::Key;
 using protocol::MessageNumber;
 
-class Access;
+class Rights;
 struct Transaction;
 
 // Sends what has been posted to a session's mailbox.
@@ -66,7 +66,7 @@ struct Session {
 
   SessionId id = 0;
   Peer peer;
-  std::shared_ptr<const Access> access;  // Null unless the account is limited.
+  std::shared_ptr<const Rights> rights;  // Its account's present ones, if that is limited.
   std::string label;
   protocol::Release release;                  // Of its client's library.
   std::shared_ptr<coherence::Holder> holder;  // The part that other threads share.
@@ -111,6 +111,11 @@ struct Session {
 [[nodiscard]] inline Failure only_administrators() {
   return {Cause::denied,
           "only an administrator may do that; use the URL that `strake url DIR` prints"};
+}
+
+[[nodiscard]] inline Failure outlived_its_rights() {
+  return {Cause::snapshot_expired,
+          "the view cannot read on with the rights that it began with; run it again"};
 }
 
 [[nodiscard]] inline Failure settled_as_aborted() {

@@ -33,6 +33,7 @@ struct Transaction : Locker {
     std::size_t granted = 0;
     MessageNumber request = 0;
     std::variant<std::monostate, protocol::Fetch, protocol::ListPages> then;
+    std::vector<PageId> denied;  // See Gathering.
     // Its client has yet to hear of these locks. So while it waits for the rest, it can give them
     // up to another and begin again.
     bool may_restart = true;
@@ -136,7 +137,8 @@ struct Transaction : Locker {
     HashSet<Granule> escalated;
     std::size_t late_tree_pages = 0;  // Since it has had enough locks to take whole files.
   } above;
-  bool wrote = false;  // An X lock alone does not say so.
+  bool wrote = false;       // An X lock alone does not say so.
+  bool was_denied = false;  // A lock, for lack of a right.
   bool runnable = false;
   Time review_at = never;         // When the timer is next to wake it.
   std::shared_ptr<bool> aborted;  // For its adoptions, which outlive it.

@@ -342,7 +342,7 @@ void Transactions::abort(Transaction& transaction, const Failure& failure) {
 // C11: all that it has read is still current, so it can read on in this state.
 void Transactions::make_view(Transaction& holder, const Failure& failure, Time now) {
   const Session& session = holder.owner;
-  session.mailbox().overrule(holder.key, failure, now);
+  session.mailbox().overrule(holder.key, failure, session.rights, now);
   sessions_.wake(session);
   withdraw(holder, failure);
 }
