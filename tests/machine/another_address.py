@@ -1,13 +1,14 @@
-"""At an address that is new to it, a single server answers to the machine's other anchors."""
+"""Whatever its address, a single server answers to all of the machine's anchors."""
 
 import shutil
 
-from harness import Server, cli, pass_for_snapshot, succeed
+from harness import Server, anchors, cli, pass_for_snapshot, succeed
 from operating import put, refusal_of, serve_instead
 
 
 def give_new_address(server):
     (other := Server()).stop()  # Its port stays reserved.
+    anchors(other.address)[0].unlink()
     server.url = server.url.replace(server.address, other.address)
     server.address = other.address
 
@@ -35,12 +36,30 @@ def test_an_old_volume_is_refused():
     assert succeed(server.cli("get", "part")) == "old"
 
 
-def test_a_snapshot_that_is_served_elsewhere_does_not_bar_the_original():
-    server = with_snapshot()
-    folder, address, url = server.folder, server.address, server.url
+def serve_the_snapshot_elsewhere(server, *adoption):
+    """Gives its anchor. The server is then stopped, with its own folder and address."""
+    own = server.folder, server.address, server.url
     give_new_address(server)
+    if adoption:
+        succeed(cli("adopt", "snapshot", *adoption))
     serve_instead(server, "snapshot")
-    put(server, "a test")
-    server.address, server.url = address, url
-    serve_instead(server, folder)
+    put(server, "later")
+    server.stop()
+    [anchor] = anchors(server.address)
+    server.folder, server.address, server.url = own
+    return anchor
+
+
+def test_an_old_volume_is_refused_at_an_address_that_the_server_has_left():
+    anchor = serve_the_snapshot_elsewhere(server := with_snapshot())
+    assert str(anchor) in refusal_of(server)
+    assert "which this folder lacks" in cli("user", "add", server.folder, "clerk").stderr
+    anchor.unlink()  # It says that this ends the refusal, if the other was only a test.
+    server.start()
+    assert succeed(server.cli("get", "part")) == "old"
+
+
+def test_a_snapshot_with_a_new_history_does_not_bar_the_original():
+    serve_the_snapshot_elsewhere(server := with_snapshot(), "--new-history")
+    server.start()
     assert succeed(server.cli("get", "part")) == "old"

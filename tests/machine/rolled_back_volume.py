@@ -130,11 +130,23 @@ def test_a_damaged_anchor_proves_nothing():
     assert anchored_commit(server.address) == server.status()["commit"]
 
 
-def test_an_anchor_that_others_can_write_proves_nothing():
+def test_an_anchor_in_another_users_folder_proves_nothing():
     server = rolled_back()
-    anchors(server.address)[0].parent.chmod(0o777)
+    prepare_machine("chown", "54321", anchors(server.address)[0].parent)
     server.start()
-    assert "another user can write" in str(server.status()["notes"])
+    assert "is another user's" in str(server.status()["notes"])
+
+
+def test_an_anchor_counts_after_its_owner_has_let_others_write():
+    take_snapshot(server := on_a_volume())
+    succeed(attempt("chmod", "-R", "g+rwX", os.environ["STRAKE_ANCHORS"]))  # As Kubernetes does.
+    server.start()
+    put(server, "confirmed")
+    assert server.status()["notes"] == []
+    roll_back(server)
+    assert "which this folder lacks" in refusal_of(server)
+    succeed(attempt("chmod", "-R", "a+rwX", os.environ["STRAKE_ANCHORS"]))
+    refusal_of(server)
 
 
 def test_a_power_cut_is_no_rollback():

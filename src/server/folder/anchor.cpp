@@ -162,10 +162,11 @@ Anchors::Anchors(std::string_view origin, const std::optional<Directory>& databa
   places_.insert(is_in_use ? places_.begin() : places_.end(), owners.begin(), owners.end());
 }
 
-// Whoever could write there could stop the server.
-bool Anchors::is_private(const Directory& folder) const {
+// A stranger who made the folder could stop the server. Whom its owner lets in is the owner's
+// affair.
+bool Anchors::is_trusted(const Directory& folder) const {
   struct stat status{};
-  return fstat(folder.descriptor(), &status) == 0 && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0 &&
+  return fstat(folder.descriptor(), &status) == 0 &&
          (status.st_uid == 0 || status.st_uid == owner_ ||
           (geteuid() == 0 && status.st_uid == owner_of(system_anchors)));
 }
@@ -175,7 +176,7 @@ std::vector<Anchor> Anchors::all() const {
   for (const fs::path& place : places_) {
     try {
       const auto folder = Directory::find(place / name_);
-      if (!folder || !is_private(*folder)) continue;
+      if (!folder || !is_trusted(*folder)) continue;
       for (const std::string& name : folder->list()) {
         if (!name.ends_with(anchor_suffix)) continue;
         if (auto anchor = read_anchor(*folder, name)) anchors.push_back(*std::move(anchor));
@@ -195,8 +196,8 @@ std::vector<Anchor> Anchors::at(const net::Address& address) const {
 Directory Anchors::folder() const {
   std::error_code ignored;
   Directory folder = made_privately(fs::absolute(places_.front() / name_, ignored));
-  if (is_private(folder)) return folder;
-  throw DiskError(fmt::format("another user can write to {}", folder.path().string()));
+  if (is_trusted(folder)) return folder;
+  throw DiskError(fmt::format("{} is another user's", folder.path().string()));
 }
 
 AnchorFile Anchors::begin(const net::Address& address, const Evidence& evidence) const {

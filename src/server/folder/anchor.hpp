@@ -57,7 +57,7 @@ class Anchors {
   [[nodiscard]] AnchorFile begin(const net::Address& address, const Evidence& evidence) const;
 
  private:
-  [[nodiscard]] bool is_private(const Directory& folder) const;
+  [[nodiscard]] bool is_trusted(const Directory& folder) const;
 
   std::string name_;
   uid_t owner_;

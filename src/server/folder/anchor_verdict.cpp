@@ -31,10 +31,9 @@ std::string what_was_served(const CopyState& copy, const Evidence& seen, Currenc
 std::vector<Anchor> witnesses_among(const Anchors& anchors, const Folder& folder,
                                     const CopyState& copy, const net::Address& address) {
   std::vector<Anchor> found = anchors.at(address);
-  if (!found.empty() || MemberFile::is_in(folder.directory())) return found;
-  found = anchors.all();
-  std::erase_if(found, [&](const Anchor& anchor) {
-    return judge_copy(copy, anchor.evidence) != Currency::behind;
+  if (MemberFile::is_in(folder.directory())) return found;
+  std::ranges::copy_if(anchors.all(), std::back_inserter(found), [&](const Anchor& anchor) {
+    return judge_copy(copy, anchor.evidence) == Currency::behind;
   });
   return found;
 }
@@ -71,7 +70,8 @@ std::optional<AnchorObjection> objection_to(const Folder& folder,
 void refuse_old_folder(const Directory& database, const AnchorObjection& objection) {
   throw Halted(fmt::format(
       "{1} (see {2}), so {0} is an old disk. Serve the current one, or restore a backup. To give "
-      "up all that came later and serve this one, run `strake adopt {0} {3}`",
+      "up all that came later and serve this one, run `strake adopt {0} {3}`. If what came later "
+      "was only a test on a snapshot, remove that file instead",
       database.path().string(), objection.reason, objection.anchor.string(),
       objection.lacks_changes ? "--new-history" : "--current"));
 }

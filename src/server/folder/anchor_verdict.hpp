@@ -11,7 +11,7 @@ struct AnchorObjection {
   std::filesystem::path anchor;
 };
 
-// Those that judge a start at this address. A single server that has none there answers to those
+// Those that judge a start at this address. A single server also answers to those
 // of other addresses that it is behind. Members of one machine are rightly behind each other.
 [[nodiscard]] std::vector<Anchor> witnesses_among(const Anchors& anchors, const Folder& folder,
                                                   const CopyState& copy,

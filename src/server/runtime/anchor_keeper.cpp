@@ -88,7 +88,7 @@ Time AnchorKeeper::record(bool is_last) {
     retry_at_ = now + between_anchor_tries;
     set_note(fmt::format(
         "this machine cannot remember what it serves, so an old disk may pass for the current one "
-        "({}). Set STRAKE_ANCHORS to a folder that the server can write",
+        "({}). Set STRAKE_ANCHORS to a folder of the server's user, which it can write",
         error.what()));
     return retry_at_;
   }

@@ -38,6 +38,15 @@ Disk& checked(const Folder& folder, Disk& disk) {
   return disk;
 }
 
+std::optional<AnchorObjection> objection_of_anchors(const Folder& folder, const Accounts& accounts,
+                                                    const Store& store) {
+  const auto address = last_anchored_address(folder);
+  if (!address) return std::nullopt;
+  const Anchors anchors(accounts.server.origin, folder.directory());
+  const CopyState copy = copy_state(folder.directory(), store);
+  return objection_to(copy, witnesses_among(anchors, folder, copy, *address));
+}
+
 }  // namespace
 
 StoppedDatabase::StoppedDatabase(Folder folder, Descriptor turn)
@@ -50,7 +59,7 @@ StoppedDatabase::StoppedDatabase(Folder folder, Descriptor turn)
       archive_(folder_, store_.history(), accounts_) {
   store_.tail().keep_log(archive_.place() || archive_.doubt());
   folder_.directory().force_path();  // It may just have been renamed.
-  if (const auto objection = objection_to(copy_state(folder_.directory(), store_), anchors())) {
+  if (const auto objection = objection_of_anchors(folder_, accounts_, store_)) {
     store_.close();
     refuse_old_folder(folder_.directory(), *objection);
   }
