@@ -34,7 +34,7 @@ server::Overview ask_while(const server::Contact& contact, const cluster::Addres
 }
 
 void cluster_status(const server::Contact& contact, bool as_json) {
-  const std::vector<server::Overview> overviews = contact.survey();
+  const std::vector<server::Overview> overviews = contact.survey_of_the_running();
   auto status = server::to_json(overviews.front().status);
   status["problems"] = server::problems_in(overviews);
   auto& notes = status["notes"] = nlohmann::ordered_json::array();

@@ -171,6 +171,13 @@ std::vector<Overview> Contact::survey() const {
   return ask(members_, AskOverview{}, surveys_patience);
 }
 
+std::vector<Overview> Contact::survey_of_the_running() const {
+  for (Duration patience = surveys_patience;; patience *= 2) {
+    std::vector<Overview> overviews = ask(members_, AskOverview{}, patience);
+    if (unanswered_in(overviews).empty() || 2 * patience > census_patience) return overviews;
+  }
+}
+
 std::vector<Overview> Contact::census() const {
   return ask(members_, AskOverview{}, census_patience);
 }

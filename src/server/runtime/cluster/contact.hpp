@@ -19,7 +19,9 @@ class Contact {
 
   // Asks all members at once, and any others that they name. The best informed is first.
   [[nodiscard]] std::vector<Overview> survey() const;
-  // Likewise, but waits longer for each, since something depends on which of them run.
+  // Likewise, and asks again for some seconds while one that the first hears has not answered.
+  [[nodiscard]] std::vector<Overview> survey_of_the_running() const;
+  // As survey(), but waits longer for each, since something depends on which of them run.
   [[nodiscard]] std::vector<Overview> census() const;
   [[nodiscard]] cluster::Status status() const { return survey().front().status; }
   [[nodiscard]] Overview ask(const cluster::Address& member,

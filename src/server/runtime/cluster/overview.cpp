@@ -136,8 +136,22 @@ std::vector<std::string> problems_in(const cluster::Status& status) {
   return problems;
 }
 
+std::vector<cluster::Name> unanswered_in(const std::vector<Overview>& overviews) {
+  std::vector<cluster::Name> names;
+  for (const cluster::MemberStatus& member : overviews.at(0).status.members) {
+    const bool answered = std::ranges::count(overviews, member.address.name, &Overview::name) > 0;
+    if (!answered && member.role != cluster::Role::unknown) names.push_back(member.address.name);
+  }
+  return names;
+}
+
 std::vector<std::string> problems_in(const std::vector<Overview>& overviews) {
   std::vector<std::string> problems = problems_in(overviews.at(0).status);
+  for (const cluster::Name& name : unanswered_in(overviews)) {
+    problems.push_back(name +
+                       " runs, but did not answer this command, so its own problems are not "
+                       "listed; see its `/health`");
+  }
   for (const Overview& overview : overviews) {
     for (const std::string& problem : overview.own_problems)
       problems.push_back(overview.name + ": " + problem);

@@ -25,6 +25,8 @@ void add_other_versions(cluster::Status& status, cluster::Names members);
 [[nodiscard]] std::vector<std::string> problems_in(const cluster::Status& status);
 // Likewise from several members, of which the best informed is first.
 [[nodiscard]] std::vector<std::string> problems_in(const std::vector<Overview>& overviews);
+// The members that the first of these hears, but that gave none.
+[[nodiscard]] std::vector<cluster::Name> unanswered_in(const std::vector<Overview>& overviews);
 // The form of `strake cluster status --json`, which docs/cluster.md describes.
 [[nodiscard]] nlohmann::ordered_json to_json(const cluster::Status& status);
 

@@ -1,6 +1,5 @@
-"""`cluster status` does not report good health because a member with a problem answers late."""
+"""`cluster status` does not report good health because a member with a problem is out of reach."""
 
-import threading
 from pathlib import Path
 
 from machines import PORT, Cluster
@@ -10,6 +9,8 @@ from matrix import CLIENTS
 def test_of_the_primary():
     cluster = Cluster(wired=True).form("--archive", Path("archive").resolve())
     cluster.await_problem("has no backup")
-    cluster.primary().drop(f"ip saddr {CLIENTS} tcp dport {PORT + 1}")
-    threading.Timer(2, cluster.heal).start()
+    cluster.await_whole()
+    primary = cluster.primary()
+    primary.drop(f"ip saddr {CLIENTS} tcp dport {PORT + 1}")
     assert cluster.status()["problems"], "it reports no problem"
+    cluster.await_problem(f"{primary.name} runs, but did not answer")
