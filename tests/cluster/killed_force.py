@@ -5,7 +5,7 @@ import signal
 
 from machines import Cluster
 
-from harness import Fault, cli
+from harness import HANG_TIME, Fault, cli, require, succeed, within
 
 
 def force_until_it_lives(*flags):
@@ -31,3 +31,22 @@ def test_at_each_flush():
 
 def test_at_each_flush_with_anyway():
     force_until_it_lives("--anyway")
+
+
+def test_and_the_member_is_then_started():
+    cluster = Cluster()
+    only = cluster.begin()
+    cluster.put("part", "saved")
+    only.stop()
+    root = only.folder / "state/root"  # It has the history.
+    before, flushes = root.read_bytes(), itertools.count()
+    while root.read_bytes() == before:
+        killer = Fault("killed", next(flushes)).begin().launcher
+        assert cli("cluster", "force", only.folder, launcher=killer).returncode == -signal.SIGKILL
+    only.start()
+    assert within(HANG_TIME, lambda: "in doubt" in only.log())
+    only.stop()
+    require("may lack commits" in cli("verify", only.folder).stderr, "a doubt that lasts")
+    succeed(cli("cluster", "force", only.folder))
+    only.start()
+    assert cluster.get("part") == "saved"

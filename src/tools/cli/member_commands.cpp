@@ -256,16 +256,17 @@ Contact contact_with_former_members(const Folder& folder, const std::string& giv
 void require_best_copy(const Folder& folder, const std::vector<server::Overview>& running) {
   MemberFile::require_active(folder.directory());
   PosixDisk disk(folder.directory(), PosixDisk::Access::read);
+  // The cluster's history. The store has another already, if an earlier `force` was cut short.
+  const std::uint64_t history = MemberFile::read(folder.directory()).membership.history;
   try {
     Store::verify(disk, [](auto /*done*/, auto /*all*/) {}, verifying_threads);
-    MemberFile::require_no_loss(folder.directory());
+    // That one had passed this check, and a start since then has doubted only its history.
+    if (stored_history(folder) == history) MemberFile::require_no_loss(folder.directory());
   } catch (const Corrupt& damage) {
     throw Corrupt(fmt::format(
         "this folder is damaged, so force another member, or add --anyway if none is left: {}",
         damage.what()));
   }
-  // The cluster's history. The store has another already, if an earlier `force` was cut short.
-  const std::uint64_t history = MemberFile::read(folder.directory()).membership.history;
   if (const auto address = last_anchored_address(folder)) {
     const auto objection =
         objection_to(copy_state(folder.directory(), history, outline_of_log(disk)),
