@@ -62,7 +62,11 @@ CopySender::Read CopySender::read(CopySource& source, bool checked) {
 
 void CopySender::on_read(Read read, Time now) {
   reading_ = false;
-  if (!std::exchange(checked_, read.checked) && checked_ && would_spread_damage(now)) {
+  const bool just_checked = !std::exchange(checked_, read.checked) && checked_;
+  if (just_checked && might_destroy_a_page(now)) {
+    read.failure =
+        "it has not said whether it can read a page that is set aside; see `strake lost`";
+  } else if (just_checked && would_spread_damage(now)) {
     held_until_ = now + std::max<Duration>(least_hold, holds_per_check * (now - began_));
     parts_.host.note("a copy of the database for " + to_ +
                      " waits, since no member has mended a damaged page; see `strake lost`");
@@ -79,14 +83,24 @@ void CopySender::on_read(Read read, Time now) {
 // Only a cluster that serves can give a page up, so one that waits for this copy must have it.
 bool CopySender::would_spread_damage(Time now) const {
   if (source_->pages_are_sound()) return false;
-  const auto is_third = [&](const Report& it) {
-    return it.membership.name != to_ && it.trusted && it.in_sync && !it.disk_is_out();
-  };
   const bool has_none =
       parts_.peers[to_].report.role == Role::empty || repairer_.has_asked_in_vain(to_);
   // Giving up the page of a revision would take its sound ones too.
   if (has_none && repairer_.present_is_sound()) return false;
-  return parts_.alone() || !parts_.others(now, is_third).empty() || !has_none;
+  return others_can_serve(now) || !has_none;
+}
+
+// The copy replaces its receiver's files, which may have the last sound image of such a page.
+bool CopySender::might_destroy_a_page(Time now) const {
+  return has_open_store(parts_.peers[to_].report.role) &&
+         !repairer_.lacks_all(to_, source_->unsettled_aside()) && others_can_serve(now);
+}
+
+bool CopySender::others_can_serve(Time now) const {
+  const auto is_third = [&](const Report& it) {
+    return it.membership.name != to_ && it.trusted && it.in_sync && !it.disk_is_out();
+  };
+  return parts_.alone() || !parts_.others(now, is_third).empty();
 }
 
 void CopySender::take(StorePiece piece) {

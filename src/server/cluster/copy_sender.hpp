@@ -33,6 +33,8 @@ class CopySender {
   [[nodiscard]] static Read read(CopySource& source, bool checked);
   void on_read(Read read, Time now);
   [[nodiscard]] bool would_spread_damage(Time now) const;
+  [[nodiscard]] bool might_destroy_a_page(Time now) const;
+  [[nodiscard]] bool others_can_serve(Time now) const;
   void take(StorePiece piece);
   void send(std::uint64_t number, std::optional<StorePiece> piece);
 

@@ -44,7 +44,8 @@ void PageRepairer::ask(Time now) {
     std::erase_if(asked_, [&](const auto& entry) {
       return std::ranges::count(wanted.versions, entry.first) == 0;
     });
-    if (wanted.versions.empty()) lacked_.clear();
+    if (wanted.versions.empty())
+      std::erase_if(lacked_, [](const auto& it) { return !it.second.aside; });
   }
   if (wanted.versions.empty()) return;
 
@@ -111,8 +112,12 @@ void PageRepairer::on_copies(const Name& from, const PageCopies& copies, Time no
 
 bool PageRepairer::has_asked_in_vain(const Name& member) const {
   const std::vector<PageVersion> damaged = pages_.damaged();
-  const auto is_lacked = [&](const PageVersion& it) { return lacked_.contains({member, it}); };
-  return !damaged.empty() && std::ranges::all_of(damaged, is_lacked);
+  return !damaged.empty() && lacks_all(member, damaged);
+}
+
+bool PageRepairer::lacks_all(const Name& member, std::span<const PageVersion> versions) const {
+  return std::ranges::all_of(versions,
+                             [&](const PageVersion& it) { return lacked_.contains({member, it}); });
 }
 
 void PageRepairer::take(std::vector<PageCopy> copies) {

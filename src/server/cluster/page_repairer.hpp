@@ -19,6 +19,8 @@ class PageRepairer {
   void on_copies(const Name& from, const PageCopies& copies, Time now);
   // Whether that member has said of each damaged page that it has no sound copy.
   [[nodiscard]] bool has_asked_in_vain(const Name& member) const;
+  // Likewise of each of these.
+  [[nodiscard]] bool lacks_all(const Name& member, std::span<const PageVersion> versions) const;
   // Whether any damage is only in revisions.
   [[nodiscard]] bool present_is_sound() const { return pages_.present_is_sound(); }
 

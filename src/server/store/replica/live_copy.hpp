@@ -24,6 +24,9 @@ class LiveCopy final : public CopySource {
   [[nodiscard]] bool check_some() override { return check_.step(); }
   [[nodiscard]] bool pages_are_sound() const override { return check_.pages_are_sound(); }
   [[nodiscard]] std::string unmended() const override { return check_.unmended(); }
+  [[nodiscard]] const std::vector<PageVersion>& unsettled_aside() const override {
+    return check_.unsettled_aside();
+  }
   [[nodiscard]] StorePiece next() override;
 
  private:

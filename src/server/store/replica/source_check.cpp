@@ -36,7 +36,7 @@ bool SourceCheck::step() {
 
 std::string SourceCheck::unmended() const {
   if (!pages_are_sound()) return "a page is damaged";
-  if (!aside_settled_) {
+  if (!unsettled_.empty()) {
     return "a page that is set aside cannot be read here, and another member may have it. Bring "
            "back or replace any that is out";
   }
@@ -60,10 +60,12 @@ void SourceCheck::check_aside(const PageVersion& version) {
   if (result == PageCopy::Result::damaged) return;
   // The copy that came may not have been stored.
   if (builder.copy_aside(version).result == PageCopy::Result::whole) return;
-  aside_settled_ = false;
+  unsettled_.push_back(version);
   // Nobody answers, and a cluster may be waiting for this copy.
-  if (result == PageCopy::Result::not_yet && parts_.disk.steady_now() >= began + longest_answer)
+  if (result == PageCopy::Result::not_yet && parts_.disk.steady_now() >= began + longest_answer) {
+    unsettled_.insert(unsettled_.end(), aside_.begin(), aside_.end());
     aside_.clear();
+  }
 }
 
 void SourceCheck::check_extent(ExtentIndex extent) {

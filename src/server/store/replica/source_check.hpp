@@ -16,10 +16,11 @@ class SourceCheck {
   SourceCheck(const StoreParts& parts, std::uint64_t step_bytes)
       : parts_(parts), step_bytes_(step_bytes) {}
 
-  // As CopySource::check_some(), and the two after it.
+  // As CopySource::check_some(), and the three after it.
   [[nodiscard]] bool step();
   [[nodiscard]] bool pages_are_sound() const;
   [[nodiscard]] std::string unmended() const;
+  [[nodiscard]] const std::vector<PageVersion>& unsettled_aside() const { return unsettled_; }
 
  private:
   void begin();
@@ -37,8 +38,7 @@ class SourceCheck {
   std::vector<ReceiptFile> receipts_;
   bool receipts_sound_ = true;
   std::vector<PageVersion> aside_;
-  bool aside_settled_ =
-      true;  // Each can be read here, or every other member has said that it cannot.
+  std::vector<PageVersion> unsettled_;
   std::uint64_t mends_ = 0;
   std::optional<Time> mending_ends_;
   std::optional<std::uint64_t> log_end_;

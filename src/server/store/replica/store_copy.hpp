@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/buffer.hpp"
+#include "store/pages/page_version.hpp"
 
 // Copies a store's files to another disk while the store is in use.
 namespace strake {
@@ -33,6 +34,9 @@ class CopySource {
   [[nodiscard]] virtual bool pages_are_sound() const = 0;
   // Once all is checked: what is damaged still, in words, or nothing.
   [[nodiscard]] virtual std::string unmended() const = 0;
+  // Once all is checked: the pages that are set aside, and that another member may be alone in
+  // being able to read.
+  [[nodiscard]] virtual const std::vector<PageVersion>& unsettled_aside() const = 0;
   // Once all is checked, and not after the last piece.
   [[nodiscard]] virtual StorePiece next() = 0;
 };
