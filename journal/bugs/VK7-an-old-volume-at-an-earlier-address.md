@@ -4,7 +4,7 @@
 
 **How it showed.** The server moved to another port. Its volume went back, settings and all, and old data was served, though the machine's other anchor had the later commit.
 
-**Cause.** Other addresses' anchors were asked only if this address had none, so that a snapshot that was served for a test could not bar the live server ([124](../124-old-disks-and-vouch.md)).
+**Cause.** Other addresses' anchors were asked only if this address had none, so that a snapshot that was served for a test could not bar the live server ([124](../124-running-the-earlier-scripts.md)).
 
 **Fix.** A single server always answers to every anchor that it is behind. So do the commands on a stopped one, which could otherwise hide the rollback.
 
