@@ -1,5 +1,6 @@
 #include "sim/leftovers.hpp"
 #include "sim/seeds/cluster_saboteur.hpp"
+#include "sim/seeds/mirrors.hpp"
 #include "sim/seeds/run.hpp"
 #include "sim/seeds/trail_audit.hpp"
 #include "sim/seeds/vault.hpp"
@@ -98,10 +99,12 @@ class ClusterRun {
     for (Node& node : cluster_.nodes) node.slowest_disk_operation = plan_.slowest_disk;
     cluster_.slowest_route = plan_.slowest_route;
     for (unsigned i = 0; i < plan_.clients; ++i) crew_.hire();
+    mirrors_.start();
     saboteur_.run();
     saboteur_.help_if_growing();
     await_whole();
     if (!crew_.finish()) complain("a client hangs though the faults are over");
+    mirrors_.await_end();
   }
 
   // It loses the primary for good first, so that it reads what a standby has.
@@ -114,9 +117,12 @@ class ClusterRun {
     if (cluster_.whole()) cluster_.primary()->stop(Crash::kill);
     worker.edit();
     worker.audit(history::ids_in(crew_.history()));
-    for (std::string& text : audit_trail(database, crew_.history(), saboteur_.may_have_cut_trail()))
+    for (std::string& text : audit_trail(database, crew_.history(), saboteur_.may_have_cut_trail(),
+                                         plan_.trims_trail()))
       complain(std::move(text));
+    mirrors_.audit(database, saboteur_.may_have_cut_trail());
     if (vault_) return vault_->audit();
+    if (plan_.mirrors > 0) return force_under_mirrors(database);
     if (scheduler_.dice().percent(25)) vouch_for_an_old_disk(worker);
     if (scheduler_.dice().percent(25)) force_a_member(database);
   }
@@ -152,6 +158,20 @@ class ClusterRun {
     worker.audit(history::ids_in(crew_.history()));
   }
 
+  void force_under_mirrors(Database& database) {
+    start_all();
+    Node& survivor =
+        members_[static_cast<std::ptrdiff_t>(scheduler_.dice().below(members_.size()))];
+    std::optional<DiskImage> kept;
+    mirrors_.audit_a_restore(
+        database, [&] { kept = survivor.image(); },
+        [&] {
+          for (Node& node : members_) node.stop(Crash::kill);
+          survivor.replace_disk(*std::move(kept));
+          cluster_.force(survivor);
+        });
+  }
+
   // The auditor follows it. A quorum of the earlier generation then outranks it.
   void force_a_member(Database& database) {
     start_all();
@@ -172,6 +192,7 @@ class ClusterRun {
   World world_;
   Scheduler& scheduler_ = world_.scheduler();
   Crew crew_{world_, plan_};
+  Mirrors mirrors_{world_, crew_, plan_};
   Cluster cluster_;
   const std::ranges::take_view<std::ranges::ref_view<std::deque<Node>>> members_{
       cluster_.nodes, cluster::full_cluster};

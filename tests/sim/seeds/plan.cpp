@@ -97,6 +97,7 @@ void strain_claims(Dice& dice, Plan& plan) {
 constexpr std::uint64_t first_seed_with_long_keys = 800;
 constexpr std::uint64_t first_seed_with_crates = 900;
 constexpr std::uint64_t first_seed_with_a_quarry = 1000;
+constexpr std::uint64_t first_seed_with_mirrors = 1000;
 
 // A phantom needs a leaf to split or merge while an update that found a key absent there is open.
 void strain_index(Dice& dice, Plan& plan) {
@@ -121,6 +122,13 @@ void make_trees_busy(Dice& dice, Plan& plan) {
     plan.shape.updates = dice.between(30, 70);
   }
   plan.server.core.tracked_runs = dice.percent(50) ? 0 : dice.between(4, 24);
+}
+
+// Such a seed ends with a restore of its own.
+void add_mirrors(Dice& dice, Plan& plan) {
+  plan.mirrors = dice.between(2, 4);
+  vary(dice, plan.server.store.trail.bytes, 8 * kib, 128 * kib, 40);
+  plan.ending = Ending::none;
 }
 
 }  // namespace
@@ -174,6 +182,7 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
     plan.has_quarry = true;
     plan.faults.push_back(Fault::crash_server);
   }
+  if (seed >= first_seed_with_mirrors && seed % 5 == 2) add_mirrors(dice, plan);
   // The shortest round trips are a fraction of the longest, so this makes some clients far.
   Dice spare = dice;
   vary(spare, plan.server.core.longest_bar, 10us, 4ms);

@@ -44,7 +44,10 @@ struct Plan {
   unsigned transactions = 0;         // In all, while faults last.
   bool reads_from_standbys = false;  // Each process then has a second connection.
   bool has_quarry = false;           // Extents are then handed out fast, and checkpoints are slow.
+  unsigned mirrors = 0;              // Programs that follow the trail.
   Ending ending = Ending::none;
+
+  [[nodiscard]] bool trims_trail() const { return server.store.trail.bytes != UINT64_MAX; }
 };
 
 [[nodiscard]] Plan draw_plan(Dice& dice, std::uint64_t seed);

@@ -2,6 +2,7 @@
 
 #include "history/succession.hpp"
 #include "sim/leftovers.hpp"
+#include "sim/seeds/mirrors.hpp"
 #include "sim/seeds/quarry.hpp"
 #include "sim/seeds/saboteur.hpp"
 #include "sim/seeds/trail_audit.hpp"
@@ -66,8 +67,10 @@ class Run {
     server_.slowest_disk_operation = plan_.slowest_disk;
     for (unsigned i = 0; i < plan_.clients; ++i) crew_.hire();
     if (plan_.has_quarry) start_quarry(world_, crew_);
+    mirrors_.start();
     saboteur_.run();
     if (!crew_.finish()) complain("a client hangs though the faults are over");
+    mirrors_.await_end();
     if (!saboteur_.failed_page_reads()) return;
     // The audit then shows that all of it can be read again.
     std::erase_if(crew_.history(), [](const auto& event) {
@@ -88,8 +91,10 @@ class Run {
     }
     worker.edit();
     worker.audit(history::ids_in(crew_.history()));
-    for (std::string& text : audit_trail(database, crew_.history(), saboteur_.may_have_cut_trail()))
+    for (std::string& text : audit_trail(database, crew_.history(), saboteur_.may_have_cut_trail(),
+                                         plan_.trims_trail()))
       complain(std::move(text));
+    mirrors_.audit(database, saboteur_.may_have_cut_trail());
     if (vault_) {
       vault_->audit();
       vault_.reset();
@@ -98,17 +103,33 @@ class Run {
     if (plan_.ending == Ending::old_disk) start_on_old_disk(worker);
     if (plan_.ending == Ending::new_history) start_on_new_history(worker);
     if (plan_.ending == Ending::adopted_disk) start_on_adopted_disk(database);
+    if (plan_.mirrors > 0) restore_under_mirrors(database);
+  }
+
+  void restore_under_mirrors(Database& database) {
+    mirrors_.audit_a_restore(
+        database, [&] { old_disk_ = server_.disk().clone(); },
+        [&] {
+          server_.stop(Crash::kill);
+          std::ignore = adopt_old_disk();
+        });
+  }
+
+  // Starts the stopped server on it, and gives the new history's id.
+  std::uint64_t adopt_old_disk() {
+    server_.replace_disk(std::move(old_disk_));
+    const std::uint64_t adoption = world_.scheduler().dice().next();
+    Store::adopt(server_.disk(), adoption);
+    server_.options.core.lineage = Lineage().successor(adoption);
+    server_.start();
+    return adoption;
   }
 
   // The auditor keeps its connection, and with it all that it has cached or been given.
   void start_on_adopted_disk(Database& database) {
     server_.stop(Crash::kill);
     const auto replaced_disk = server_.disk().clone();
-    server_.replace_disk(std::move(old_disk_));
-    const std::uint64_t adoption = world_.scheduler().dice().next();
-    Store::adopt(server_.disk(), adoption);
-    server_.options.core.lineage = Lineage().successor(adoption);
-    server_.start();
+    const std::uint64_t adoption = adopt_old_disk();
     world_.scheduler().sleep(plan_.server.core.read_lease);
     history::History discarded = std::exchange(crew_.history(), {});
     history::Grapevine grapevine;
@@ -196,6 +217,7 @@ class Run {
   Server& server_ = world_.server();
   Workstation& auditor_ = world_.add_workstation("auditor");
   Crew crew_{world_, plan_};
+  Mirrors mirrors_{world_, crew_, plan_};
   Saboteur saboteur_{world_, crew_, plan_};
   std::unique_ptr<SimDisk> old_disk_;
   history::History before_old_disk_;
