@@ -114,6 +114,28 @@ def test_that_a_start_has_cut_off_is_kept_by_force():
     force_and_expect_the_log_kept(cluster, last)
 
 
+def test_that_force_cannot_get_past_leaves_the_folder_as_it_was():
+    cluster = Cluster()
+    last = cluster.machines[0]
+    make_objects((server := Server(folder=last.folder)).connect())
+    stop_with_pages_stored(server)
+    cluster.begin()
+    cluster.put("part", "steel")
+    last.stop()
+    journals = list(last.folder.glob("state/journal*"))
+
+    def contents():
+        files = (file for file in last.folder.rglob("*") if file.is_file())
+        return {file: hash(file.read_bytes()) for file in files}
+
+    for journal in journals:
+        flip(journal, 20)
+    before = contents()
+    done = cli("cluster", "force", last.folder, "--anyway")
+    assert contents() == before
+    assert (done.returncode, "nothing was changed" in done.stderr) == (12, True), done.stderr
+
+
 def cluster_with_eight_values(repeats=1):
     cluster = Cluster().form()
     for number in range(8):

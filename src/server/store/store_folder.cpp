@@ -142,6 +142,12 @@ LogOutline outline_of_log(Disk& disk) {
           store.contents.last_commit()};
 }
 
+void require_sound_up_to_checkpoint(Disk& disk) {
+  ClosedStore store(disk);
+  replay_all(disk, store.root, store.segments, store.checkpoints, store.contents,
+             AsMember{.in_doubt = true, .may_lose_end = true});
+}
+
 CommitNumber Store::verify(Disk& disk, const OnProgress& progress, std::size_t threads) {
   ClosedStore store(disk);
   // A copy has yet to be adopted, which leaves it one pair.

@@ -300,22 +300,48 @@ void require_best_copy(const Folder& folder, const std::vector<server::Overview>
   }
 }
 
-// Keeps the log as far as it can be read.
-void give_up_damaged_log(const Folder& folder) {
+bool has_sound_log(const Folder& folder) try {
   PosixDisk disk(folder.directory());
-  try {
-    std::ignore = outline_of_log(disk);
-    return;
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the rest is for that.
+  std::ignore = outline_of_log(disk);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+// Keeps the log as far as it can be read.
+void give_up_damaged_end(const Folder& folder) {
+  PosixDisk disk(folder.directory());
+  const Store opened(disk, server::with_log_kept_for_archive({.memory_bytes = 256 * limits::mib}),
+                     AsMember{.in_doubt = true, .may_lose_end = true});
+}
+
+// Gives what to tell of the log's end. It refuses before it has changed anything.
+std::string begin_history_anyway(const Folder& folder, std::optional<MemberFile> file) {
+  const bool must_cut = !has_sound_log(folder);
+  if (must_cut) {
+    try {
+      PosixDisk disk(folder.directory(), PosixDisk::Access::read);
+      require_sound_up_to_checkpoint(disk);
+    } catch (const Corrupt& damage) {
+      throw Corrupt(
+          fmt::format("nothing was changed, since the damage is in the last checkpoint or before "
+                      "it, where the log cannot be cut. Another member may yet mend it: start the "
+                      "two together. Otherwise force another, or restore a backup ({})",
+                      damage.what()));
+    }
   }
-  MemberFile file = MemberFile::read(folder.directory());
-  file.membership.doubt = "`cluster force --anyway` was begun on it";
-  file.write(folder.directory());
-  try {
-    const Store opened(disk, server::with_log_kept_for_archive({.memory_bytes = 256 * limits::mib}),
-                       AsMember{.in_doubt = true, .may_lose_end = true});
-  } catch (const Corrupt&) {  // NOLINT(bugprone-empty-catch): a new history may get past it.
+  std::string kept = keep_end_of_damaged_log(folder);
+  if (must_cut && file) {
+    file->membership.doubt = "`cluster force --anyway` was begun on it";
+    file->write(folder.directory());
   }
+  try {
+    if (must_cut) give_up_damaged_end(folder);
+  } catch (const Corrupt&) {  // NOLINT(bugprone-empty-catch): only a new history gets past it.
+  }
+  folder.adopt(/*new_history=*/true);
+  if (must_cut && !has_sound_log(folder)) give_up_damaged_end(folder);
+  return kept;
 }
 
 bool has_lost_member_file(const Folder& folder) {
@@ -497,8 +523,7 @@ std::string force_cluster(const fs::path& folder, bool anyway, const std::string
   if (anyway && has_lost_member_file(database)) {
     require_stopped(database);
     require_nobody_serves(contact_with_former_members(database, url));
-    const std::string kept = keep_end_of_damaged_log(database);
-    database.adopt(/*new_history=*/true);
+    const std::string kept = begin_history_anyway(database, std::nullopt);
     MemberFile::remove(database.directory());
     return fmt::format(
         "{}{} no longer knew its address, so it is now a single server's, with a new history. "
@@ -510,9 +535,13 @@ std::string force_cluster(const fs::path& folder, bool anyway, const std::string
   require_stopped(database);
   const std::vector<server::Overview> running =
       require_nobody_serves({database, file, time_to_answer});
-  const std::string kept = anyway ? keep_end_of_damaged_log(database) : "";
-  anyway ? give_up_damaged_log(database) : require_best_copy(database, running);
-  database.adopt(/*new_history=*/true);
+  std::string kept;
+  if (anyway) {
+    kept = begin_history_anyway(database, file);
+  } else {
+    require_best_copy(database, running);
+    database.adopt(/*new_history=*/true);
+  }
   // The folder is a member's throughout, so the command can be repeated wherever it is cut short.
   const MemberFile first = make_first_member(database, self, stored_history(database));
   // The archive knows nothing of this history, and may hang.

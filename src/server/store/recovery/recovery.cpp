@@ -142,10 +142,10 @@ Replayed recover(Disk& disk, const Root& root, Segments& segments, Checkpoints& 
 }
 
 void replay_all(Disk& disk, const Root& root, const Segments& segments, Checkpoints& checkpoints,
-                Contents& contents) {
+                Contents& contents, std::optional<AsMember> member) {
   LogReader reader(segments, root.identity, root.replay.resume);
   replay(disk, root, segments, reader, checkpoints, contents,
-         std::numeric_limits<std::uint64_t>::max(), std::nullopt);
+         std::numeric_limits<std::uint64_t>::max(), member);
 }
 
 }  // namespace strake::storage

@@ -20,7 +20,7 @@ struct Replayed {
                                std::optional<AsMember> member);
 // Applies the whole log, and changes nothing on the disk.
 void replay_all(Disk& disk, const Root& root, const Segments& segments, Checkpoints& checkpoints,
-                Contents& contents);
+                Contents& contents, std::optional<AsMember> member = {});
 void apply_recovered(Group& group, const Segments& segments, Contents& contents);
 
 }  // namespace strake::storage

@@ -12,5 +12,7 @@ struct LogOutline {
 
 // Of a closed store. Throws Corrupt.
 [[nodiscard]] LogOutline outline_of_log(Disk& disk);
+// Throws Corrupt unless a member could open it by giving up the damaged end of its log.
+void require_sound_up_to_checkpoint(Disk& disk);
 
 }  // namespace strake
