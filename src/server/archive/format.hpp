@@ -134,8 +134,8 @@ struct ArchiveEnd {
   // From here on, a power cut may leave the newest file's bytes only in the tail. Format 3 has
   // none.
   std::optional<RecordPoint> forced;
-  // A cluster's primary confirms commits without forcing this, so a reader takes all that the tail
-  // has. The last of that may never become durable. The next writer then leaves it out.
+  // A cluster of release 0.5 or earlier confirmed commits without forcing this, so a reader takes
+  // all that the tail has. The last of that may not have become durable. A writer leaves it out.
   bool lags = false;
   bool began_empty = false;  // The folder had no files when this was made.
   // `through` and `accounts` are the newest file's own. They are not while it is being rewritten.

@@ -263,8 +263,8 @@ SpareFrames ArchiveWriter::mend_from_tail(CommitNumber after) {
   return {.offset = tail.offset, .unread = tail.unread};
 }
 
-// Past the end, the tail may have groups that were cut from the log. A group is on this log if it
-// has a commit of this database's, and then so are all before it.
+// Past an end that lags, the tail may have groups that were cut from the log. A group is on this
+// log if it has a commit of this database's, and then so are all before it.
 std::uint64_t ArchiveWriter::end_of_own_commits(const SpareFrames& tail) const {
   const auto has_own_commit = [this](Bytes frame) {
     const auto stored = decode<StoredRecord>(frame);
@@ -417,11 +417,9 @@ void ArchiveWriter::append(const LogExcerpt& excerpt, const std::function<void()
     end_.time = excerpt.read_at;
   }
   note_end();
-  const bool tail_suffices = by_tail && source_.replicated && excerpt.account_records.empty();
-  const bool needs_end = added && !tail_suffices;
-  if (needs_end) end_file_.file().start_writing();  // The disk works on it meanwhile.
+  if (added) end_file_.file().start_writing();  // The disk works on it meanwhile.
   file_->write();
-  if (needs_end) force_end();
+  if (added) force_end();
   // The next file would have to repeat what is unfinished, and commits would wait for that.
   const bool full = file_->end().offset >= file_bytes_ + 8 * excerpt.unfinished_bytes;
   if (full && *through_ > file_start_) begin_file(*through_, excerpt);
@@ -458,7 +456,6 @@ void ArchiveWriter::tidy(bool all, std::launch policy) {
   // The rest is room for the largest group, and for those that an excerpt may have before it.
   if (unforced_bytes() > tail_->capacity() / 8 * 5) return settle();
   file_->poll_force();
-  if (end_.forced.value().offset > known_forced_ && source_.replicated) force_end();
   if (all || file_->end().offset - file_->forced().offset >= tail_->capacity() / 4) {
     file_->begin_force(policy);
   }
@@ -608,7 +605,7 @@ void ArchiveWriter::note_end() {
   end_.file_after = file_after_;
   end_.file_size = file_->end().offset;
   end_.forced = file_->forced();
-  end_.lags = source_.replicated;
+  end_.lags = false;
   end_.is_exact = *through_ >= end_.through.number && accounts_.revision >= end_.accounts.revision;
   // While it writes again what was lost, a restore must still be told of the rest.
   if (*through_ >= end_.through.number) end_.through = id_of(*through_);

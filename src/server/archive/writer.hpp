@@ -19,7 +19,7 @@ struct ArchiveSource {
   // As LogTail::read_before().
   std::function<void(const LogExcerpt::Entry&, const std::function<void(const GroupBytes&)>&)>
       read_before;
-  bool replicated = false;  // So the end may lag. See ArchiveEnd::lags.
+  bool replicated = false;  // So another primary may want the tail.
 };
 
 // Carries `accounts` through the excerpt, as far as the last change before the commit that follows

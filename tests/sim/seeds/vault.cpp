@@ -1,7 +1,5 @@
 #include "sim/seeds/vault.hpp"
 
-#include <ranges>
-
 #include <spdlog/spdlog.h>
 
 namespace strake::sim {
@@ -41,12 +39,6 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
     });
     archiver_.open_gate();
     note_promise(process_.store().newest().commit());
-    if (problems().empty() && !process_.ended()) {
-      for (const Epoch& epoch :
-           process_.store().epochs() | std::views::reverse | std::views::drop(1)) {
-        vault_.settled_epochs_.insert(epoch.id);
-      }
-    }
     process_.thread([this] {
       keep_backing_up();
       --threads_;
@@ -226,8 +218,7 @@ Vault::Copy Vault::copy_of(Store& store) {
 
 void Vault::apply(const WholeCommit& commit, Copy& backup) {
   const std::uint64_t print = storage::checksum(encode(commit).bytes(), 0);
-  const bool may_be_void = cluster_ != nullptr && commit.number > promised_;
-  if (!may_be_void && restored_.emplace(commit.number, print).first->second != print) {
+  if (restored_.emplace(commit.number, print).first->second != print) {
     complain_(fmt::format("two restores differ in commit {}", commit.number));
   }
   for (const Redo& part : commit.parts) {
@@ -279,7 +270,7 @@ CommitNumber Vault::note_ends(const backup::ArchiveReader& archive) {
       while (reader.next()) {
         const auto [number, epoch] = reader.through();
         last = std::max(last, number);
-        if (!end.lags || settled_epochs_.contains(epoch)) archived_.emplace(number, epoch);
+        archived_.emplace(number, epoch);
       }
     } catch (const Damage&) {  // NOLINT(bugprone-empty-catch): the restore has judged it.
     }

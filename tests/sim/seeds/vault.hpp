@@ -58,8 +58,6 @@ class Vault {
   Run* run_ = nullptr;         // The newest, while it lasts.
   std::vector<Run*> runs_;     // A primary that has been replaced may have reported a gap too.
   std::optional<Term> reign_;  // Of that.
-  // A successor has said what became of their commits, while it reported no problem.
-  std::set<std::uint64_t> settled_epochs_;
   bool auditing_ = false;
   std::vector<Copy> backups_;
   // What was last let through while no problem was reported, and the newest backup then.

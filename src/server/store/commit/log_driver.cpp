@@ -66,8 +66,8 @@ Time LogDriver::next_force(Time now) const {
       cleared_ < log.progress().forced.address) {
     return never;
   }
-  // A primary's archive takes one round, which lasts until the standbys have the group. Forcing
-  // more groups meanwhile would bring no commit to it sooner, and each costs every member's CPU.
+  // A primary's archive takes them too, and the first lasts until the standbys have the group. More
+  // groups meanwhile would bring no commit to it sooner, and each costs every member's CPU.
   const bool archive_is_busy = log.opened() && store_.tail().is_fed() &&
                                cleared_ < log.progress().forced.address && !log.has_full_group();
   const Time due = std::max({pace_.next_force(), store_.handover().next_group(now),

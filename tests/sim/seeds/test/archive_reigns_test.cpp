@@ -4,6 +4,7 @@
 #include "archive/fence.hpp"
 #include "archive/writer.hpp"
 #include "backup/archive_reader.hpp"
+#include "files/slot_file.hpp"
 #include "operations/excerpts.hpp"
 #include "sim/seeds/frail_folder.hpp"
 
@@ -265,17 +266,57 @@ TEST(ArchiveReigns, AnEarlierOneCannotTakeTheArchiveBack) {
   EXPECT_EQ(archive.restorable(), 1);
 }
 
-TEST(ArchiveReigns, APowerCutLosesNoConfirmedCommitAndTheSuccessorVoidsTheRest) {
+void confirm_two_and_abort_one(SharedArchive& archive) {
+  {
+    Reigning first(archive.folder, {{100}}, /*file_bytes=*/1 << 30);
+    first.commit();
+    first.commit();
+    EXPECT_THROW(first.commit([] { throw Unavailable("no standby answers"); }), Unavailable);
+  }
+  archive.frail.cut_power();
+}
+
+TEST(ArchiveReigns, AfterAPowerCutARestoreHasExactlyTheConfirmedCommits) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    SharedArchive archive(seed);
+    confirm_two_and_abort_one(archive);
+    EXPECT_EQ(archive.restorable(), 2) << seed;
+  }
+}
+
+TEST(ArchiveReigns, DamageToTheTailAfterAPowerCutIsNeverTakenForATornWrite) {
+  int refusals = 0;
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    SharedArchive archive(seed);
+    confirm_two_and_abort_one(archive);
+    const PrivateFile tail(archive.folder, archive_tail_name, O_RDWR);
+    tail.write(std::string(tail.size(), '\x55'));
+    try {
+      EXPECT_EQ(archive.restorable(), 2) << seed;
+    } catch (const Corrupt&) {
+      ++refusals;
+    }
+  }
+  EXPECT_GT(refusals, 0);
+}
+
+TEST(ArchiveReigns, ASuccessorKeepsOnlyItsOwnCommitsPastTheLaggingEndOfAnEarlierRelease) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     SharedArchive archive(seed);
     {
-      Reigning first(archive.folder, {{100}});
+      Reigning first(archive.folder, {{100}}, /*file_bytes=*/1 << 30);
       first.commit();
+      ArchiveEnd lagging = SlotFile::read<ArchiveEnd>(archive.folder, archive_end_name).value();
+      lagging.lags = true;
       first.commit();
       EXPECT_THROW(first.commit([] { throw Unavailable("no standby answers"); }), Unavailable);
+      first.writer.reset();
+      SlotFile end(archive.folder, archive_end_name, encode(lagging));
+      end.write(encode(lagging), /*with_twin=*/true);
+      end.force();
     }
     archive.frail.cut_power();
-    EXPECT_GE(archive.restorable(), 2);
+    EXPECT_EQ(archive.restorable(), 3);
     const ArchiveSource source{shared_history, {{100}, {101, 2}}, {Extent{}}};
     ArchiveWriter writer(archive.folder, source, /*file_bytes=*/1 << 30);
     EXPECT_EQ(writer.through(), 2);

@@ -29,7 +29,7 @@ TEST(ArchiveRounds, AGroupOfAnySizeTakesOneForceBesideTheLogAndOneAfterIt) {
   }
 }
 
-TEST(ArchiveRounds, InAClusterAGroupTakesOnlyTheForceBesideTheLog) {
+TEST(ArchiveRounds, InAClusterTooAndFewForcesComeBetweenGroups) {
   Dice dice(1);
   FrailFolder folder(dice);
   const ArchiveSource source{.history = 7, .epochs = {{.id = 100}}, .replicated = true};
@@ -47,10 +47,10 @@ TEST(ArchiveRounds, InAClusterAGroupTakesOnlyTheForceBesideTheLog) {
   for (CommitNumber after = 0; after < 1000; ++after) {
     steps.clear();
     writer.append(test::excerpt_after(after, 100), [&] { steps += "log "; });
-    ASSERT_EQ(steps, "force log ") << after;
+    ASSERT_EQ(steps, "force log force ") << after;
     writer.tidy(/*all=*/false, std::launch::deferred);
   }
-  EXPECT_LT(forces, 1050);
+  EXPECT_LT(forces, 2050);
 }
 
 }  // namespace
