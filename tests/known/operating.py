@@ -6,10 +6,12 @@ from pathlib import Path
 
 from harness import HANG_TIME, MIB, Server, cli, make_objects, require, succeed, within, write
 
+NOT_REQUIRED = "--archive-required=false"  # Commits go on without the archive.
 
-def archived(**options):
+
+def archived(*flags, **options):
     """A healthy server with the folders `archive` and `backup`, in which "part" is "old"."""
-    server = Server("--archive", Path("archive").resolve(), **options)
+    server = Server("--archive", Path("archive").resolve(), *flags, **options)
     await_logged_archive()
     put(server, "old")
     succeed(server.cli("backup", "backup"))

@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 from harness import BIN, HANG_TIME, Fault, cli, succeed, within, without_anchors
-from operating import archived, part_in, put, restore
+from operating import NOT_REQUIRED, archived, part_in, put, restore
 
 WRONG_FOLDER = 15
 
@@ -121,7 +121,7 @@ def test_a_stopped_archive_is_not_begun_again_on_its_mount_point():
 
 def test_an_archive_that_hangs_can_be_stopped():
     fault = Fault("freeze", "/archive/")
-    server = archived(launcher=fault.launcher)
+    server = archived(NOT_REQUIRED, launcher=fault.launcher)
     fault.begin()
     put(server, "behind")
     succeed(cli("archive", "stop", server.folder))

@@ -16,12 +16,13 @@ from harness import (
     within,
     write,
 )
+from operating import NOT_REQUIRED
 
 
 def test_archive_is_slow_as_the_backup_starts():
     archive = Path("archive").resolve()
     slow = Fault("slow-force", archive)
-    server = Server("--archive", archive, launcher=slow.launcher)
+    server = Server("--archive", archive, NOT_REQUIRED, launcher=slow.launcher)
     db = server.connect()
 
     def wait_for_archive():

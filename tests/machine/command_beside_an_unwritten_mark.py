@@ -4,12 +4,12 @@ import os
 from pathlib import Path
 
 from harness import HANG_TIME, MIB, cli, fill, make_objects, mount, require, within, without_anchors
-from operating import archived, part_in, put, restore
+from operating import NOT_REQUIRED, archived, part_in, put, restore
 
 
 def restore_after(command):
     disk = mount("archive", "-t", "tmpfs", "-o", "size=110m", "small")
-    server = archived()
+    server = archived(NOT_REQUIRED)
     server.stop()
     for mark in Path("archive").glob("*/*.ahead"):
         mark.unlink()  # As 0.3.0 would have left it.

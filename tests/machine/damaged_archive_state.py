@@ -3,12 +3,12 @@
 import time
 
 from harness import without_anchors
-from operating import archived, expect_whole_or_warned, put
+from operating import NOT_REQUIRED, archived, expect_whole_or_warned, put
 
 
 def test_though_the_archive_is_sound(damaged=True):
     without_anchors()
-    server = archived()
+    server = archived(NOT_REQUIRED)
     server.stop()
     if damaged:
         state = server.folder / "archive-state"

@@ -4,13 +4,13 @@ import os
 from pathlib import Path
 
 from harness import HANG_TIME, MIB, fill, make_objects, mount, require, within, without_anchors
-from operating import archived, expect_whole_or_warned, put
+from operating import NOT_REQUIRED, archived, expect_whole_or_warned, put
 
 
 def test_after_an_upgrade():
     without_anchors()
     disk = mount("archive", "-t", "tmpfs", "-o", "size=110m", "small")
-    server = archived()
+    server = archived(NOT_REQUIRED)
     server.stop()
     for mark in Path("archive").glob("*/*.ahead"):
         mark.unlink()  # As 0.3.0 would have left it.

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import harness
 from harness import HANG_TIME, Fault, Server, background, cli, skip_without, succeed, within
-from operating import archived, put, replace_by_a_restore
+from operating import NOT_REQUIRED, archived, put, replace_by_a_restore
 
 OLD_DISK = 19
 
@@ -25,7 +25,7 @@ def take_over_a_full_one():
     server.stop()
     succeed(cli("restore", "backup", "later", *server.flags))
     harness.fill(disk)
-    server.folder = Path("later").resolve()
+    server.folder, server.flags = Path("later").resolve(), (*server.flags, NOT_REQUIRED)
     server.start()
     put(server, "confirmed")
     server.stop()

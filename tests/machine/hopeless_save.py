@@ -18,6 +18,7 @@ from harness import (
     within,
     write,
 )
+from operating import NOT_REQUIRED
 
 
 def disk(name, size):
@@ -59,7 +60,9 @@ def check_no_gap(save_is_refused, pages_apart):
     (logs / "db").mkdir()
     if pages_apart:
         (logs / "db/pages").symlink_to(disk("pages", "500m"))
-    server = Server("--archive", archive / "archive", folder=logs / "db", memory="1GiB")
+    server = Server(
+        "--archive", archive / "archive", NOT_REQUIRED, folder=logs / "db", memory="1GiB"
+    )
     db = server.connect(timeout=HANG_TIME)
 
     def has_problem(words):

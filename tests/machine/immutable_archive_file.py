@@ -3,13 +3,13 @@
 from pathlib import Path
 
 from harness import attempt, real_disk, require, succeed, within
-from operating import archived, put
+from operating import NOT_REQUIRED, archived, put
 
 
 def test_after_a_kill():
     disk = real_disk("mkfs.ext4", "-q")
     Path("archive").symlink_to(disk)
-    server = archived()
+    server = archived(NOT_REQUIRED)
     put(server, "archived")
     server.kill()
     require(attempt("chattr", "+i", max(disk.glob("*/*.log"))).returncode == 0, "an immutable file")

@@ -16,14 +16,14 @@ from harness import (
     succeed,
     within,
 )
-from operating import archived, part_in, put, restore
+from operating import NOT_REQUIRED, archived, part_in, put, restore
 
 
 def stop_after_a_move(after_the_copy=None):
     disk = small_disk("20m")
     (disk / "archive").mkdir(mode=0o700)
     Path("archive").symlink_to(disk / "archive")
-    server = archived()
+    server = archived(NOT_REQUIRED)
     fill(disk)
     make_objects(server.connect(), 2, os.urandom(MIB))
     put(server, "confirmed")

@@ -1,14 +1,15 @@
-"""With `archive-required`, no commit is confirmed without the archive."""
+"""A single server confirms no commit without its archive, unless an operator has said so."""
 
 from pathlib import Path
 
+import strake
 from harness import HANG_TIME, UNAVAILABLE, Fault, Server, cli, succeed, within
-from operating import part_in, put, restore
+from operating import archived, part_in, put, restore
 
 
-def requiring(**options):
+def requiring(value="true", **options):
     Path("strake.toml").write_text(
-        f'archive = "{Path("archive").resolve()}"\narchive-required = true\n'
+        f'archive = "{Path("archive").resolve()}"\narchive-required = {value}\n'
     )
     server = Server("--config", Path("strake.toml").resolve(), **options)
     put(server, "old")
@@ -18,6 +19,29 @@ def requiring(**options):
 
 def try_to_put(server, value):
     return server.cli("put", "part", "--timeout", 3, input=value)
+
+
+def save_in_doubt(server):
+    """Saves with the archive broken, and returns the id."""
+    try:
+        with server.connect(timeout=2).begin() as tx:
+            tx.write(tx.lookup("part"), b"held")
+            tx.commit()
+    except strake.OutcomeUnknown as doubt:
+        return doubt.id
+    raise AssertionError("a commit was confirmed without the archive")
+
+
+def hung_with_a_commit_in_doubt():
+    fault = Fault("freeze", "/archive/")
+    server = archived(launcher=fault.launcher)
+    server.account("leaver", "read-write")
+    fault.begin()
+    return server, save_in_doubt(server), fault
+
+
+def outcome(server, transaction, timeout=HANG_TIME):
+    return server.cli("outcome", transaction, "--timeout", timeout)
 
 
 def test_a_hung_archive_confirms_nothing_until_it_is_back():
@@ -37,6 +61,47 @@ def test_a_hung_archive_confirms_nothing_until_it_is_back():
     server.kill()
     succeed(restore("restored"))
     assert part_in("restored") == "confirmed"
+
+
+def test_a_restart_does_not_confirm_what_the_archive_lacks():
+    server, transaction, fault = hung_with_a_commit_in_doubt()
+    server.kill()
+    server.start()
+    assert outcome(server, transaction, timeout=1).returncode == UNAVAILABLE
+    fault.end()
+    assert succeed(outcome(server, transaction)).startswith("committed")
+    server.kill()
+    succeed(restore("restored"))
+    assert part_in("restored") == "held"
+
+
+def test_accounts_and_the_archive_can_be_changed_while_it_hangs():
+    server, transaction, _ = hung_with_a_commit_in_doubt()
+    assert cli("user", "revoke", server.folder, "leaver").returncode == 0
+    assert "The archive is" in cli("archive", "set", server.folder, "another").stderr
+    assert succeed(outcome(server, transaction)).startswith("committed")
+    put(server, "confirmed")
+
+
+def test_commits_go_on_from_a_skip_until_the_archive_has_caught_up():
+    server, transaction, fault = hung_with_a_commit_in_doubt()
+    server.await_health("strake archive skip")
+    succeed(cli("archive", "skip", server.folder))
+    assert succeed(outcome(server, transaction)).startswith("committed")
+    put(server, "confirmed")
+    fault.end()
+    server.await_health()
+    link = server.folder / "archive-link"
+    assert within(HANG_TIME, lambda: not link.read_text().endswith("skipped"))
+    fault.begin()
+    assert within(HANG_TIME, lambda: try_to_put(server, "refused").returncode != 0)
+
+
+def test_a_setting_of_false_lets_commits_go_on():
+    server = requiring("false")
+    Path("archive").rename("away")
+    put(server, "confirmed")
+    server.await_health("stuck")
 
 
 def test_a_stop_does_not_confirm_what_the_archive_lacks():

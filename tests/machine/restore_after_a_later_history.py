@@ -4,6 +4,7 @@ from pathlib import Path
 
 from harness import HANG_TIME, Fault, anchored_commit, cli, succeed, within, without_anchors
 from operating import (
+    NOT_REQUIRED,
     archived,
     part_in,
     put,
@@ -33,7 +34,7 @@ def test_that_cannot_be_read():
 
 def test_whose_commits_only_this_machine_knows_of():
     fault = Fault("freeze", "/archive/")
-    (server := archived(launcher=fault.launcher)).stop()
+    (server := archived(NOT_REQUIRED, launcher=fault.launcher)).stop()
     succeed(restore("first"))
     serve_instead(server, "first", *server.flags)
     before = server.status()["commit"]

@@ -1,7 +1,7 @@
 """A restore exits with 23 if this machine has served more than it brings back, and only then."""
 
 from harness import HANG_TIME, Fault, Server, anchored_commit, another_machine, cli, succeed, within
-from operating import archived, put, restore
+from operating import NOT_REQUIRED, archived, put, restore
 
 INCOMPLETE = 23
 
@@ -43,7 +43,7 @@ def test_that_lacks_a_commit():
 
 def test_from_an_archive_whose_disk_hung():
     fault = Fault("freeze", "/archive/")
-    server = archived(launcher=fault.launcher)
+    server = archived(NOT_REQUIRED, launcher=fault.launcher)
     before = server.status()["commit"]
     fault.begin()
     put(server, "confirmed")

@@ -7,13 +7,13 @@ from pathlib import Path
 
 import harness
 from harness import HANG_TIME, Server, cli, in_time, require, succeed, within
-from operating import unrecognised
+from operating import NOT_REQUIRED, unrecognised
 
 INCOMPLETE = 23
 
 
 def archived_server(archive, **options):
-    server = Server("--archive", Path(archive).resolve(), **options)
+    server = Server("--archive", Path(archive).resolve(), NOT_REQUIRED, **options)
     succeed(server.cli("backup", "backup"))
     succeed(server.cli("put", "part", input="first"))
     await_health(server)

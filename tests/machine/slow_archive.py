@@ -15,12 +15,15 @@ from harness import (
     within,
     write,
 )
+from operating import NOT_REQUIRED
 
 
 def test_disk_smaller_than_the_archive_limit():
     archive = Path("archive").resolve()
     slow = Fault("slow-force", archive)
-    server = Server("--archive", archive, folder=small_disk("200m") / "db", launcher=slow.launcher)
+    server = Server(
+        "--archive", archive, NOT_REQUIRED, folder=small_disk("200m") / "db", launcher=slow.launcher
+    )
     db = server.connect(timeout=HANG_TIME)
     parts = make_objects(db, 10, bytes(MIB))
     slow.begin()
@@ -36,7 +39,7 @@ def test_disk_smaller_than_the_archive_limit():
 def test_a_commit_waits_for_it_for_0_8_s():
     archive = Path("archive").resolve()
     pause = Fault("pause", archive)
-    server = Server("--archive", archive, launcher=pause.launcher)
+    server = Server("--archive", archive, NOT_REQUIRED, launcher=pause.launcher)
     db = server.connect(timeout=HANG_TIME)
     [part] = make_objects(db)
     waits = []

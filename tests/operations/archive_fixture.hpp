@@ -8,7 +8,8 @@ namespace strake::test {
 // A server that archives, and a backup of it.
 class Archive : public Operations {
  public:
-  explicit Archive(const Command& wrapper = {}) : Operations(/*archiving=*/true, wrapper) {
+  explicit Archive(const Command& wrapper = {}, const Command& flags = {})
+      : Operations(/*archiving=*/true, wrapper, flags) {
     EXPECT_THAT(ask({"backup", backup}), succeeds());
     EXPECT_TRUE(caught_up());
   }
@@ -87,7 +88,7 @@ struct WithFaults {
 
 class FaultyArchive : public WithFaults, public Archive {
  public:
-  FaultyArchive() : Archive(faults.wrapper()) {}
+  FaultyArchive() : Archive(faults.wrapper(), {"--archive-required=false"}) {}
 };
 
 }  // namespace strake::test

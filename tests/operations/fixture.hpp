@@ -51,11 +51,15 @@ class Operations : public testing::Test {
   // What a backup or an archive shows must not rest on the machine.
   [[maybe_unused]] bool is_unanchored_ = (do_without_anchors(), true);
 
+  [[nodiscard]] Command with_archive(Command flags) const {
+    flags.insert(flags.end(), {"--archive", archive, "--archive-limit", "16MiB"});
+    return flags;
+  }
+
  public:
-  explicit Operations(bool archiving = false, const Command& wrapper = {})
-      : server({.wrapper = wrapper,
-                .flags = archiving ? Command{"--archive", archive, "--archive-limit", "16MiB"}
-                                   : Command{}}) {
+  explicit Operations(bool archiving = false, const Command& wrapper = {}, Command flags = {})
+      : server(
+            {.wrapper = wrapper, .flags = archiving ? with_archive(std::move(flags)) : Command{}}) {
     db.update([&](Transaction& tx) {
       parts.clear();  // It runs again if a stall ends the session.
       file = tx.create_file("parts");

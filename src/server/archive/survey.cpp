@@ -35,7 +35,9 @@ std::optional<CommitNumber> ArchiveSurvey::last_gap(
   std::uint64_t unlinked_bytes = 0;
   for (const CommitNumber earlier : std::views::reverse(files)) {
     if (earlier >= later) continue;
-    if (reaches(later) || !joins(earlier, later, unlinked_bytes)) break;
+    if (reaches(later)) break;
+    if (!goes_on_()) throw Interrupted();
+    if (!joins(earlier, later, unlinked_bytes)) break;
     force_once(earlier);
     later = earlier;
   }

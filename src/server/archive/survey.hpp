@@ -13,8 +13,13 @@ namespace strake {
 // headers.
 class ArchiveSurvey {
  public:
-  ArchiveSurvey(Directory folder, std::uint64_t history)
-      : folder_(std::move(folder)), history_(history) {}
+  struct Interrupted {};
+
+  // last_gap() asks `goes_on` before each file, from the newest back, and may throw Interrupted.
+  // What it has read is kept for the next call.
+  ArchiveSurvey(
+      Directory folder, std::uint64_t history, std::function<bool()> goes_on = [] { return true; })
+      : folder_(std::move(folder)), history_(history), goes_on_(std::move(goes_on)) {}
 
   // The commit that ends the last gap between commit `from` and the file `newest`.
   // Throws Error if it cannot tell. A writer may meanwhile have begun files up to `newest_by_now`.
@@ -49,6 +54,7 @@ class ArchiveSurvey {
 
   Directory folder_;
   std::uint64_t history_;
+  std::function<bool()> goes_on_;
   // What it has read, by each file's `after`.
   std::map<CommitNumber, ArchiveHeader> headers_;
   std::map<std::array<std::uint64_t, 3>, bool> joints_;  // Also by its size, and the next file's.

@@ -16,6 +16,7 @@
 #include "core/sessions/proofs.hpp"
 #include "core/sessions/shares.hpp"
 #include "core/status.hpp"
+#include "store/commit/log_tail.hpp"
 #include "store/replica/followed_log.hpp"
 
 namespace strake::core {
@@ -112,6 +113,17 @@ struct Core::State : Parts {
   void oust(Session& session, std::string reason, Time now) {
     ousted.push_back({session.peer, reason});
     expel(session, Failure{Cause::unavailable, std::move(reason)}, now);
+  }
+
+  // A session must hear of its commit before any later news, so the reply cannot be held back.
+  void leave_in_doubt_what_the_archive_lacks(const Forced& forced, Time now) {
+    const CommitNumber confirmable = store.tail().last_confirmable();
+    if (forced.state.commit() <= confirmable) return;
+    for (const SessionId id : committer.authors(confirmable, forced)) {
+      if (Session* author = open_session(id)) {
+        expel(*author, Failure{Cause::unavailable, "the archive has not taken its commit"}, now);
+      }
+    }
   }
 
   // P4. Its retained locks and claims stay until its read lease ends (C12), and what is in the log
@@ -331,8 +343,8 @@ struct Core::State : Parts {
     if (halted) return never;
     return std::min({callbacks.next_timer(), transactions.next_timer(), committer.next_timer(),
                      admission.next_timer(), watches.next_timer(), claims.next_timer(),
-                     status_requesters.empty() ? never : next_report, next_expiry,
-                     departed.empty() ? never : next_sweep});
+                     verdicts.next_timer(), status_requesters.empty() ? never : next_report,
+                     next_expiry, departed.empty() ? never : next_sweep});
   }
 
   std::size_t weight = 0;  // The sums over the open sessions.
@@ -436,6 +448,7 @@ void Core::on_forced(Forced forced, Time now) {
   State& core = *state_;
   if (core.halted) return;
   const LogPosition through = forced.through;
+  core.leave_in_doubt_what_the_archive_lacks(forced, now);
   core.committer.on_forced(std::move(forced), now);
   core.account_changer.on_forced(through);
   core.tell_store_of_views(now);
@@ -476,6 +489,7 @@ void Core::on_timer(Time now) {
   if (now >= core.next_expiry) core.expire_sessions(now);
   if (now >= core.next_sweep) core.sweep(now);
   core.committer.on_timer(now);
+  core.verdicts.on_timer(now);
   core.admission.arrival.on_timer(now);
   core.watches.on_timer(now);
   if (core.settings.on_standby) core.tell_store_of_views(now);

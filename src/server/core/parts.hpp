@@ -2,6 +2,7 @@
 #include "base/shared_latencies.hpp"
 #include "core/commit/account_changer.hpp"
 #include "core/commit/committer.hpp"
+#include "core/commit/verdicts.hpp"
 #include "core/locks/contested_objects.hpp"
 #include "core/rights/authority.hpp"
 #include "core/sessions/failure_counts.hpp"
@@ -60,6 +61,7 @@ struct Parts {
   Adoptions adoptions{settings, sessions, space, transactions};
   Committer committer;
   AccountChanger account_changer{sessions, committer};
+  Verdicts verdicts{store, sessions};
   struct Dismissal {
     Session* session;
     const char* why;

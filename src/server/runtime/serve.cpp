@@ -221,19 +221,16 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
           ArchiverThread::Use::serving,
           [&](const Alarm& proof) { alarm.guard([&] { proof.rethrow_if_sounded(); }); });
     }
-    if (options.archive_required.value_or(false)) {
-      store.tail().require_follower();
-      server_health.archive().insist();
-    }
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();
     if (archive) mark_what_archive_lacks(server_health.archive(), *archive, store);
     const Lineage lineage = lineage_of(folder.directory());
     std::optional<AnchorKeeper::Running> anchoring;  // It outlasts the last commit.
     Engine engine(folder, lineage, store, options.store, worker_count(), health, anchor, alarm);
+    const ArchiveSteward::Rule rule{options.archive_required.value_or(archive.has_value()),
+                                    folder.directory(), &store.tail()};
     AccountService account_service(folder, store, std::move(accounts), engine.host(), server_health,
-                                   {choice, archive, options.archive_required.value_or(false),
-                                    server_health, [&] { context.stop(); }},
+                                   {choice, archive, rule, server_health, [&] { context.stop(); }},
                                    alarm);
     const Monitor monitor(options.metrics,
                           [&] { return engine.host().status(std::chrono::seconds(3)); });
@@ -263,7 +260,6 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
       if (!store.log_was_removed()) signals.reset();  // Or a signal would lose commits.
     });
     spdlog::info(stopped ? "stopping" : "starting again, since the archive has been changed");
-    server_health.archive().give_up();
     if (archiving && !stopped) archiving->limit_wait(time_to_leave_old_archive);  // It may hang.
     options.listen = net::Address{endpoint.address().to_string(), endpoint.port()};
     options.metrics = monitor.address();

@@ -106,8 +106,8 @@ void go_on_without_archive(const std::string& folder) {
   const Folder database(folder);
   skip_archive(database.directory());
   fmt::print(stderr,
-             "No start waits for the archive now, until it is back. If it then shows that this "
-             "disk is old, the server stops.\n");
+             "No start or commit waits for the archive now, until it is back and has caught up. If "
+             "it then shows that this disk is old, the server stops.\n");
 }
 
 }  // namespace strake::cli

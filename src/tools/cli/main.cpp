@@ -179,8 +179,10 @@ void add_serve_command(CLI::App& app, Arguments& args) {
   add_port_option(serving, "--metrics", options.metrics, "Where to answer /metrics and /health");
   serving.add_option("--archive", args.archive, "Copy the log here, to carry backups forward")
       ->option_text("FOLDER");
-  serving.add_flag("--archive-required", options.archive_required,
-                   "Confirm no commit without the archive; a single server's default");
+  serving.add_flag_function(
+      "--archive-required",
+      [&options](std::int64_t count) { options.archive_required = count > 0; },
+      "Confirm no commit without the archive; a single server's default");
   add_size_option(serving, "--archive-limit", args.archive_limit,
                   "The most log to keep for an archive that is stuck");
   add_size_option(serving, "--revision-limit", options.store.revision_bytes,

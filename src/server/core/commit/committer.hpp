@@ -64,6 +64,15 @@ class Committer {
     return std::exchange(reported_, deferred_.appended()) != deferred_.appended();
   }
 
+  // The sessions that made the commits after `after`, which `forced` is about to make visible.
+  [[nodiscard]] std::vector<SessionId> authors(CommitNumber after, const Forced& forced) const {
+    std::vector<SessionId> found;
+    for (const Part& part : unforced_) {
+      if (part.commit > after && part.position <= forced.through)
+        found.push_back(part.transaction->session);
+    }
+    return found;
+  }
   void on_forced(Forced forced, Time now);
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const {

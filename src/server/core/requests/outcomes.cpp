@@ -65,10 +65,7 @@ void answer(const Exchange& exchange, const protocol::AskOutcome& ask) {
   if (is_current) {
     if (const auto failure = fence(exchange, id)) return exchange.reply(*failure);
   }
-  const auto tell = [&sessions = core.sessions, to = requester, id] {
-    sessions.reply_to_inquiry(
-        to, [id](Store& store, HostServices* /*unused*/) { return store.outcome(id); });
-  };
+  const auto tell = [&verdicts = core.verdicts, to = requester, id] { verdicts.tell(to, id); };
   core.committer.when_forced(tell,
                              [&](const Transaction& writer) { return writer.commit_id == id; });
 }

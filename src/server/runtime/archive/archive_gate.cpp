@@ -1,7 +1,6 @@
 #include "runtime/archive/archive_gate.hpp"
 
 #include <spdlog/spdlog.h>
-#include <strake/errors.hpp>
 
 #include "base/check.hpp"
 
@@ -13,7 +12,6 @@ using namespace std::chrono_literals;
 constexpr Duration longest_start = 3s;
 constexpr Duration longest_backup_wait = 3s;
 constexpr Duration longest_change_wait = 2s;  // The change holds meanwhile, and no commit waits.
-constexpr Duration time_to_mark = 200ms;      // The last of a commit's wait.
 constexpr Duration longest_silence = 10s;
 // A commit that comes this soon after a wait may have been queued behind it.
 constexpr Duration straight_after = 100ms;
@@ -32,10 +30,11 @@ void end_problem(std::optional<std::string>& problem, const char* news) {
 
 }  // namespace
 
-void ArchiveGate::mark_in(std::filesystem::path folder, ArchiveMark recovered) {
+void ArchiveGate::mark_in(std::filesystem::path folder, ArchiveMark recovered,
+                          ArchiveMarker::Helpers helpers) {
   MutexLock lock(mutex_);
   check(!marker_, "a gate has one archive");
-  marker_ = std::make_unique<ArchiveMarker>(std::move(folder));
+  marker_ = std::make_unique<ArchiveMarker>(std::move(folder), std::move(helpers));
   marked_ = recovered.commit;
   attempted_ = std::max(attempted_, recovered.commit);
   if (archived_ >= recovered.commit && archived_revision_ >= recovered.revision) return;
@@ -43,10 +42,15 @@ void ArchiveGate::mark_in(std::filesystem::path folder, ArchiveMark recovered) {
   mark(lock, recovered, open_ ? Duration() : longest_wait);
 }
 
+std::optional<ArchiveMark> ArchiveGate::overdue_mark() {
+  const MutexLock lock(mutex_);
+  return marker_ ? marker_->overdue() : std::nullopt;
+}
+
 void ArchiveGate::mark(std::unique_lock<std::mutex>& lock, ArchiveMark to, Duration patience) {
   ArchiveMarker* const marker = marker_.get();
   lock.unlock();
-  if (marker != nullptr) marker->raise(to, patience);
+  if (marker != nullptr) marker->raise_now(to, patience);
 }
 
 void ArchiveGate::open(CommitNumber recovered, std::uint64_t revision, bool clients_wait) {
@@ -54,7 +58,7 @@ void ArchiveGate::open(CommitNumber recovered, std::uint64_t revision, bool clie
   open_ = true;
   const Time now = clock_.now();
   if (!stuck_) heard_ = now;
-  const Time deadline = now + (clients_wait ? Duration(longest_wait) : longest_start);
+  const Time deadline = now + (clients_wait ? longest_wait - time_to_mark : longest_start);
   wait(lock, recovered, deadline);
   std::ignore = wait_for_change(lock, revision, deadline);
 }
@@ -65,15 +69,14 @@ void ArchiveGate::close() {
   clock_.wake_all();
 }
 
-void ArchiveGate::insist() {
+void ArchiveGate::insist(bool insists) {
   const MutexLock lock(mutex_);
-  insists_ = true;
+  if (std::exchange(insists_, insists) && !insists) clock_.wake_all();
 }
 
-void ArchiveGate::give_up() {
+bool ArchiveGate::has_let_past(CommitNumber commit) {
   const MutexLock lock(mutex_);
-  given_up_ = true;
-  clock_.wake_all();
+  return let_through_ > commit;
 }
 
 bool ArchiveGate::keeps_up() {
@@ -99,32 +102,32 @@ void ArchiveGate::on_force_ended() {
 void ArchiveGate::let_through(CommitNumber commit) {
   MutexLock lock(mutex_);
   if ((!open_ && !marker_) || commit <= std::max(let_through_, marked_)) return;
-  if (insists_) return await(lock, commit);
   const Time now = clock_.now();
   const Time deadline = (now - wait_ended_ < straight_after ? wait_began_ : now) + longest_wait;
   if (open_) {
-    if (marker_ && !hold(lock, commit, deadline - time_to_mark))
-      marker_->raise({.commit = commit}, {});
+    if (marker_ && !insists_ && !hold(lock, commit, deadline - time_to_mark))
+      marker_->raise_now({.commit = commit}, {});
     wait(lock, commit, deadline);
+    if (insists_ && archived_ < commit) hold_on(lock, commit, now);
   }
   wait_began_ = now;
   wait_ended_ = clock_.now();
   if (archived_ >= commit) return;
   // One that the archive cannot have is enough to tell a restore. None waits for a slow disk.
-  const bool waits = std::exchange(marked_, commit) <= attempted_ && !archived_;
-  mark(lock, {.commit = commit}, waits ? deadline - wait_ended_ : Duration());
+  if (std::exchange(marked_, commit) <= attempted_ && !archived_) {
+    // If it has not even failed, it hangs, and the start has just waited for it.
+    const Duration left = deadline - wait_ended_;
+    mark(lock, {.commit = commit}, stuck_ ? left : std::min<Duration>(left, time_to_mark));
+  } else if (marker_) {
+    marker_->raise({.commit = commit});
+  }
 }
 
-void ArchiveGate::await(std::unique_lock<std::mutex>& lock, CommitNumber commit) {
-  wait(lock, commit, now() + longest_wait);
-  while (archived_ < commit) {
-    if (given_up_) {
-      throw Unavailable(
-          "stopped with commits that the archive lacks. They were never confirmed, and the next "
-          "start keeps them");
-    }
-    clock_.sleep(lock, now() + longest_silence);
-  }
+void ArchiveGate::hold_on(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time since) {
+  hold_ends_ = std::min(hold_ends_, since + longest_hold);
+  sleep_until(lock, hold_ends_, [&]() STRAKE_REQUIRES(mutex_) {
+    return archived_ >= commit || closed_ || !insists_;
+  });
 }
 
 // Says whether it may go on.
@@ -213,6 +216,11 @@ void ArchiveGate::add_to(core::HostReport& report) {
   for (const auto* problem : {&stuck_, &behind_, &gap_}) {
     if (*problem) report.problems.push_back(**problem);
   }
+  if (insists_ && (stuck_ || behind_)) {
+    report.problems.emplace_back(
+        "commits are refused until the archive has caught up. To go on without it, run `strake "
+        "archive skip DIR`");
+  }
 }
 
 bool ArchiveGate::wait_for_work(Duration rest, bool eager) {
@@ -261,6 +269,7 @@ void ArchiveGate::on_attempt(CommitNumber through) {
 void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool quick) {
   const MutexLock lock(mutex_);
   archived_ = status_.through = through;
+  on_found(through);
   archived_revision_ = revision;
   heard_ = now();
   end_problem(stuck_, "the archive is being written again");
@@ -268,6 +277,7 @@ void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool
   holding_ |= quick;
   if (through >= let_through_ && revision >= let_through_revision_) {
     holding_ = true;
+    hold_ends_ = never;
     end_problem(behind_, "the archive has caught up");
   } else {
     set_problem(behind_, behind);

@@ -30,6 +30,9 @@ class ArchiveGate final : public storage::LogTail::Listener {
 
   // The most that a commit waits, its wait behind the commit before it included.
   static constexpr std::chrono::milliseconds longest_wait{800};
+  static constexpr std::chrono::milliseconds time_to_mark{200};  // The last of that.
+  // The most if it insists. Ending that wait ends sessions, but until then the whole log waits.
+  static constexpr std::chrono::seconds longest_hold{5};
 
   explicit ArchiveGate(Clock* clock = nullptr) : clock_(clock != nullptr ? *clock : real_clock_) {}
   [[nodiscard]] Time now() { return clock_.now(); }
@@ -37,6 +40,7 @@ class ArchiveGate final : public storage::LogTail::Listener {
   void on_news() override;
   void on_force_ended() override;
   [[nodiscard]] bool keeps_up() override;
+  [[nodiscard]] CommitNumber stored() override { return stored_; }
   // Returns once the archive has `commit`, or is reported to be behind. With no archive, at once.
   void let_through(CommitNumber commit);
   // Likewise for the change to the accounts that has this revision. Says why the archive lacks it.
@@ -54,15 +58,16 @@ class ArchiveGate final : public storage::LogTail::Listener {
 
   // From now on, it marks in the history's folder what it lets through that the archive lacks,
   // even if it is never opened.
-  void mark_in(std::filesystem::path folder, ArchiveMark recovered);
+  void mark_in(std::filesystem::path folder, ArchiveMark recovered,
+               ArchiveMarker::Helpers helpers = nullptr);
+  // What it has been unable to mark there.
+  [[nodiscard]] std::optional<ArchiveMark> overdue_mark();
   // There is an archive. It is given a moment to catch up with the commit and the accounts that
   // were recovered.
   void open(CommitNumber recovered, std::uint64_t revision, bool clients_wait = false);
   void close();
-  // From now on let_through() waits for as long as the archive lacks the commit. After give_up() it
-  // throws Unavailable instead, so that the commit is never confirmed.
-  void insist();
-  void give_up();
+  // Whether no commit is confirmed without the archive. LogTail::require_follower() sees to that.
+  void insist(bool insists);
 
   // The rest is for the archiver. This waits for `rest` to pass, a backup, close() or, if it is
   // `eager`, a commit or a change. Says whether to go on.
@@ -77,6 +82,10 @@ class ArchiveGate final : public storage::LogTail::Listener {
   [[nodiscard]] std::optional<CommitNumber> take_new_backup();
   void on_backup_noted(CommitNumber commit);
   void on_reached(std::uint64_t identity) { reached_ = identity; }
+  // The archive has this commit, even if it cannot be written.
+  void on_found(CommitNumber through) { stored_ = std::max(stored_.load(), through); }
+  // Whether a later commit than this has stopped waiting.
+  [[nodiscard]] bool has_let_past(CommitNumber commit);
   // The archive may come to have this commit, even if its write fails.
   void on_attempt(CommitNumber through);
   // The archive has all the log up to `through` and `revision`. `quick` says that it could keep
@@ -100,7 +109,8 @@ class ArchiveGate final : public storage::LogTail::Listener {
       STRAKE_REQUIRES(mutex_);
   void wait(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time deadline)
       STRAKE_REQUIRES(mutex_);
-  void await(std::unique_lock<std::mutex>& lock, CommitNumber commit) STRAKE_REQUIRES(mutex_);
+  void hold_on(std::unique_lock<std::mutex>& lock, CommitNumber commit, Time since)
+      STRAKE_REQUIRES(mutex_);
   [[nodiscard]] bool wait_for_change(std::unique_lock<std::mutex>& lock, std::uint64_t revision,
                                      Time deadline) STRAKE_REQUIRES(mutex_);
   // It lets the lock go for good.
@@ -111,11 +121,11 @@ class ArchiveGate final : public storage::LogTail::Listener {
   Clock real_clock_;
   Clock& clock_;
   std::atomic<std::uint64_t> reached_ = 0;
+  std::atomic<CommitNumber> stored_ = 0;
   Mutex mutex_;
   bool open_ STRAKE_GUARDED_BY(mutex_) = false;
   bool closed_ STRAKE_GUARDED_BY(mutex_) = false;
   bool insists_ STRAKE_GUARDED_BY(mutex_) = false;
-  bool given_up_ STRAKE_GUARDED_BY(mutex_) = false;
   bool news_ STRAKE_GUARDED_BY(mutex_) = false;
   bool holding_ STRAKE_GUARDED_BY(mutex_) = true;  // Whether commits wait.
   CommitNumber wanted_ STRAKE_GUARDED_BY(mutex_) = 0;
@@ -127,6 +137,7 @@ class ArchiveGate final : public storage::LogTail::Listener {
   std::uint64_t archived_revision_ STRAKE_GUARDED_BY(mutex_) = 0;
   Time wait_began_ STRAKE_GUARDED_BY(mutex_);
   Time wait_ended_ STRAKE_GUARDED_BY(mutex_);
+  Time hold_ends_ STRAKE_GUARDED_BY(mutex_) = never;  // For all, until the archive has caught up.
   Time heard_ STRAKE_GUARDED_BY(mutex_) = never;
   std::uint64_t announced_ STRAKE_GUARDED_BY(mutex_) = 0;  // Both count backups.
   std::uint64_t prepared_ STRAKE_GUARDED_BY(mutex_) = 0;

@@ -15,9 +15,11 @@ constexpr Duration time_to_mark_left_archive = std::chrono::milliseconds(300);
 
 }  // namespace
 
-void mark_what_archive_lacks(ArchiveGate& gate, const ArchivePlace& archive, const Store& store) {
+void mark_what_archive_lacks(ArchiveGate& gate, const ArchivePlace& archive, const Store& store,
+                             ArchiveMarker::Helpers helpers) {
   gate.mark_in(archive.path / history_folder_name(store.history()),
-               {store.epochs().back().after, mark_of(store.accounts()).revision});
+               {store.epochs().back().after, mark_of(store.accounts()).revision},
+               std::move(helpers));
 }
 
 void mark_left_archives(const ArchiveChoice& choice, const Store& store) {

@@ -12,7 +12,8 @@ namespace strake::server {
 using OnUnarchived = std::function<void(const std::string& why)>;
 
 // For a server that is about to serve.
-void mark_what_archive_lacks(ArchiveGate& gate, const ArchivePlace& archive, const Store& store);
+void mark_what_archive_lacks(ArchiveGate& gate, const ArchivePlace& archive, const Store& store,
+                             ArchiveMarker::Helpers helpers = nullptr);
 // Lets a restore from an archive or a copy that is no longer used know that commits follow. It
 // comes before an archiver, which replaces the folder's only record of where that was.
 void mark_left_archives(const ArchiveChoice& choice, const Store& store);

@@ -1,16 +1,25 @@
 #include "runtime/archive/archive_steward.hpp"
 
+#include "archive/link.hpp"
+
 namespace strake::server {
 
 ArchiveSteward::ArchiveSteward(std::shared_ptr<ArchiveChoice> choice,
-                               std::optional<ArchivePlace> used, bool required,
-                               ServerHealth& health, std::function<void()> serve_anew)
+                               std::optional<ArchivePlace> used, Rule rule, ServerHealth& health,
+                               std::function<void()> serve_anew)
     : choice_(std::move(choice)),
       used_(std::move(used)),
-      required_(required),
+      rule_(std::move(rule)),
       health_(health),
       serve_anew_(std::move(serve_anew)) {
   health_.on_archive_choice(problem());
+  apply_rule();
+}
+
+void ArchiveSteward::apply_rule() {
+  const bool required = rule_.required && !(used_ && is_archive_skipped(rule_.database));
+  rule_.tail->require_follower(required);
+  health_.archive().insist(required);
 }
 
 std::optional<AccountRecord> ArchiveSteward::record_for(const Accounts& accounts) {
@@ -25,6 +34,7 @@ std::optional<AccountRecord> ArchiveSteward::record_for(const Accounts& accounts
 void ArchiveSteward::follow(const Accounts& accounts) {
   choice_->learn(accounts);
   health_.on_archive_choice(problem());
+  apply_rule();
   if (is_outdated()) serve_anew_();
 }
 
@@ -33,7 +43,7 @@ std::optional<std::string> ArchiveSteward::problem() const {
     return "the archive has been changed, which takes effect once this server has started again or "
            "handed over";
   }
-  if (!required_ || used_) return choice_->problem();
+  if (!rule_.required || used_) return choice_->problem();
   return "commits are refused, since `archive-required` is set and there is no archive. Run "
          "`strake archive set`, or remove that setting and restart";
 }

@@ -1,5 +1,7 @@
 #include "runtime/archive/archive_surveyor.hpp"
 
+#include <limits>
+
 #include <fmt/core.h>
 
 #include "base/priority.hpp"
@@ -10,22 +12,30 @@ namespace {
 constexpr Duration shortest_rest = std::chrono::seconds(1);
 constexpr int rest_per_survey = 10;
 constexpr Duration longest_rest = std::chrono::seconds(10);
+constexpr std::int64_t files_at_a_glance = 16;  // Commits wait meanwhile.
 
 }  // namespace
 
-void ArchiveSurveyor::await() {
+void ArchiveSurveyor::interrupt(std::int64_t files) {
+  files_left_ = 0;
   if (running_.valid()) running_.get();
+  files_left_ = files;
 }
 
 void ArchiveSurveyor::begin_afresh(const Directory& folder, std::uint64_t history, bool has_moved) {
-  await();
-  survey_.emplace(folder, history);
+  interrupt(0);
+  survey_.emplace(folder, history, [this] { return files_left_-- > 0; });
   if (has_moved) survey_->force_all();
 }
 
+bool ArchiveSurveyor::glance(const Order& order) {
+  interrupt(files_at_a_glance);
+  return run(order);
+}
+
 void ArchiveSurveyor::survey(Order order, std::launch policy) {
-  await();
-  if (policy != std::launch::async) return run(order);
+  interrupt(std::numeric_limits<std::int64_t>::max());
+  if (policy != std::launch::async) return void(run(order));
   busy_ = true;
   try {
     running_ = std::async(policy, [this, order = std::move(order)] {
@@ -40,13 +50,20 @@ void ArchiveSurveyor::survey(Order order, std::launch policy) {
   }
 }
 
-void ArchiveSurveyor::run(const Order& order) {
+bool ArchiveSurveyor::run(const Order& order) {
   const Time began = gate_.now();
-  const auto found = find_problem(order);
-  gate_.on_survey(found ? found : order.problem);
+  bool whole = true;
+  try {
+    const auto found = find_problem(order);
+    gate_.on_survey(found ? found : order.problem);
+  } catch (const ArchiveSurvey::Interrupted&) {
+    whole = false;  // So any earlier problem stands.
+    if (order.problem) gate_.on_survey(order.problem);
+  }
   if (order.backup) gate_.on_backup_noted(*order.backup);
   const Time now = gate_.now();
   due_ = now + std::clamp((now - began) * rest_per_survey, shortest_rest, longest_rest);
+  return whole;
 }
 
 std::optional<std::string> ArchiveSurveyor::find_problem(const Order& order) {

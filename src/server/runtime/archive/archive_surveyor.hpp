@@ -9,7 +9,8 @@
 namespace strake::server {
 
 // Tells the gate whether the archive still carries the newest backup to the present. That takes
-// longer with each file, so it has a thread of its own. Its calls are for the archiver.
+// longer with each file, so it has a thread of its own, and no call waits for more than a few
+// files. Its calls are for the archiver.
 class ArchiveSurveyor {
  public:
   struct Order {
@@ -24,18 +25,25 @@ class ArchiveSurveyor {
   // `newest_file` is called on that thread. Only with `scrubs` are whole files read.
   ArchiveSurveyor(ArchiveGate& gate, std::function<CommitNumber()> newest_file, bool scrubs)
       : gate_(gate), newest_file_(std::move(newest_file)), scrubs_(scrubs) {}
+  ArchiveSurveyor(const ArchiveSurveyor&) = delete;
+  ArchiveSurveyor& operator=(const ArchiveSurveyor&) = delete;
+  ~ArchiveSurveyor() { files_left_ = 0; }
 
   // Forgets what it has read. After a move, it forces every file.
   void begin_afresh(const Directory& folder, std::uint64_t history, bool has_moved);
-  // Waits for the survey that is under way, and for this one too unless `policy` is async.
+  // Both of these cut short any survey that is under way. This one waits unless `policy` is async.
   void survey(Order order, std::launch policy);
+  // This one looks only at the newest files, and says whether a restore needs no others.
+  [[nodiscard]] bool glance(const Order& order);
   [[nodiscard]] bool is_busy() const { return busy_; }
   // It rests for longer after a longer survey.
   [[nodiscard]] bool is_due() const { return !busy_ && gate_.now() >= due_.load(); }
 
  private:
-  void await();
-  void run(const Order& order);
+  // The next may then look at that many files.
+  void interrupt(std::int64_t files);
+  // Says whether it came to an end.
+  bool run(const Order& order);
   [[nodiscard]] std::optional<std::string> find_problem(const Order& order);
 
   ArchiveGate& gate_;
@@ -44,6 +52,7 @@ class ArchiveSurveyor {
   std::optional<ArchiveSurvey> survey_;
   ArchiveScrub scrub_;
   std::atomic<bool> busy_ = false;
+  std::atomic<std::int64_t> files_left_ = 0;
   std::atomic<Time> due_;
   std::future<void> running_;  // Last, as it waits for a thread that uses the rest.
 };

@@ -169,6 +169,7 @@ void Archiver::open() {
   if (found) {
     require_confirmed_commits(*found, source_.history, source_.epochs);
     require_confirmed_accounts(*found, newest_accounts_);
+    if (const auto end = readable_end(*found)) gate_.on_found(end->through.number);
     const bool waits = std::exchange(starting_, false) && !succeeds;
     passed_.look(*found, source_.history, source_.epochs, newest_accounts_,
                  waits ? passed_files_wait : Duration());
@@ -334,12 +335,16 @@ bool Archiver::survey_if_due(bool last) {
         "backup";
   }
   next_survey_ = Survey::when_due;
-  surveyor_.survey({.folder = writer_->folder(),
-                    .needed_from = state_->needed_from.value(),
-                    .newest = {writer_->current_file().value(), writer_->forced_bytes()},
-                    .problem = std::move(problem),
-                    .backup = std::exchange(unsurveyed_backup_, std::nullopt)},
-                   waits ? std::launch::deferred : setup_.slow_work);
+  ArchiveSurveyor::Order order{.folder = writer_->folder(),
+                               .needed_from = state_->needed_from.value(),
+                               .newest = {writer_->current_file().value(), writer_->forced_bytes()},
+                               .problem = std::move(problem),
+                               .backup = std::exchange(unsurveyed_backup_, std::nullopt)};
+  if (!waits) {
+    surveyor_.survey(std::move(order), setup_.slow_work);
+  } else if (!surveyor_.glance(order)) {
+    next_survey_ = Survey::soon;
+  }
   return true;
 }
 
@@ -349,7 +354,10 @@ std::optional<std::string> Archiver::try_to_save() {
   try {
     if (state_ != saved_) state_->write(setup_.database);
     saved_ = state_;
-    if (writer_ && writer_->current_file()) {  // It has accepted this database.
+    if (!writer_ || !writer_->current_file()) return std::nullopt;
+    // It has accepted this database. The link ends `archive skip`, so for that it must be level
+    // too.
+    if (!gate_.has_let_past(*writer_->through()) || !is_archive_skipped(setup_.database)) {
       link_archive(setup_.database, place_.path / history_folder_name(source_.history));
     }
     return std::nullopt;

@@ -86,7 +86,8 @@ class Archiver {
   std::optional<CommitNumber> noted_file_;  // The writer's, as `state_` has it.
   std::optional<LogExcerpt> unwritten_;
   std::uint64_t afresh_for_ = 0;  // How many backups had been announced when it began a file.
-  // A survey is `needed` if commits are waiting for nothing, and health could be untrue without it.
+  // A survey is `needed` if health could be untrue without it. Commits then wait for a glance at
+  // the newest files, and the rest follow `soon`.
   enum class Survey : std::uint8_t { when_due, soon, needed };
   Survey next_survey_ = Survey::when_due;
   std::optional<CommitNumber> unsurveyed_backup_;

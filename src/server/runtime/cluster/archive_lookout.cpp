@@ -31,6 +31,17 @@ void mark_as_lacking(const Directory& folder, ArchiveMark lacked) {
   if (lacked != found) lacked.write(folder);
 }
 
+// Marks the history's folder, if this member can reach it and it `lacks` that.
+void try_to_mark(const std::optional<ArchivePlace>& place, std::uint64_t history,
+                 const ArchiveMark& mark, const std::function<bool(const Directory&)>& lacks) {
+  try {
+    if (!place || place->is_new()) return;
+    const auto folder = open_archive(*place).find_child(history_folder_name(history));
+    if (folder && lacks(*folder)) mark_as_lacking(*folder, mark);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the looks report it.
+  }
+}
+
 // If it has none, it is marked with `lacked`, unless that is blank.
 bool look_for_writer(const Directory& archive, std::uint64_t history, const ArchiveMark& lacked) {
   try {
@@ -86,6 +97,7 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
   const auto place = choice_->place();
   if (!place || place->path != sought_.path || place->identity != sought_.identity) {
     look_.reset();
+    marking_.reset();
     verdict_ = Verdict::none;
     began_ = Time::min();
     comparison_ = Comparison::none;
@@ -154,14 +166,8 @@ void ArchiveLookout::set_sharing(Sharing sharing) {
 // The claim leaves a trace that outlasts the primary, so this look may be as late as it likes.
 void ArchiveLookout::check(const ArchiveClaimed& claim) {
   check_.emplace("strake-lookout", [claim, place = choice_->place(), history = choice_->history()] {
-    try {
-      const auto folder = place && !place->is_new()
-                              ? open_archive(*place).find_child(history_folder_name(history))
-                              : std::nullopt;
-      if (folder && !was_claimed(*folder, claim.term))
-        mark_as_lacking(*folder, {.feared = claim.commit + 1});
-    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the looks report it.
-    }
+    try_to_mark(place, history, {.feared = claim.commit + 1},
+                [&](const Directory& folder) { return !was_claimed(folder, claim.term); });
     return ArchiveChecked{claim.term};
   });
 }
@@ -171,6 +177,19 @@ std::optional<ArchiveChecked> ArchiveLookout::take_check() {
   const ArchiveChecked checked = check_->result();
   check_.reset();
   return checked;
+}
+
+std::optional<ArchiveMarked> ArchiveLookout::take_marked() {
+  if (marking_ && !marking_->ends_within({})) return std::nullopt;
+  const auto marked = marking_ ? std::optional(marking_->result()) : std::nullopt;
+  marking_.reset();
+  if (const ArchiveMark mark = std::exchange(to_mark_, {}); mark != ArchiveMark()) {
+    marking_.emplace("strake-mark", [mark, place = choice_->place(), history = choice_->history()] {
+      try_to_mark(place, history, mark, [](const Directory& /*folder*/) { return true; });
+      return ArchiveMarked{mark};
+    });
+  }
+  return marked;
 }
 
 // A log that is behind may name an archive that the cluster has since left.

@@ -11,7 +11,8 @@ namespace strake::server {
 
 // Looks for a member's archive twice a second, on a thread that is left behind if the archive
 // hangs. While nobody serves, it also judges the member's log by it. While another member serves,
-// it marks an archive that is not the one which that member writes. For the member's thread.
+// it marks an archive that is not the one which that member writes, or which that member cannot
+// mark. For the member's thread.
 class ArchiveLookout {
  public:
   ArchiveLookout(std::shared_ptr<const ArchiveChoice> choice, const Folder& folder)
@@ -26,6 +27,9 @@ class ArchiveLookout {
   // The answer is there to be taken after a while, unless the archive hangs.
   void check(const ArchiveClaimed& claim);
   [[nodiscard]] std::optional<ArchiveChecked> take_check();
+  // Likewise.
+  void mark(const ArchiveLacks& lacks) { to_mark_.raise(lacks.mark); }
+  [[nodiscard]] std::optional<ArchiveMarked> take_marked();
   [[nodiscard]] bool has_seen_a_primary_there() const { return sharing_ == Sharing::shared; }
 
   // These three are as in cluster::Report.
@@ -74,6 +78,8 @@ class ArchiveLookout {
   Comparison comparison_ = Comparison::none;
   Sharing sharing_ = Sharing::unknown;
   std::optional<net::Errand<ArchiveChecked>> check_;
+  ArchiveMark to_mark_;  // Once that errand has ended:
+  std::optional<net::Errand<ArchiveMarked>> marking_;
   bool was_only_another_ = true;  // Each look for a logged archive has found another.
   bool has_seen_service_ = false;
   std::atomic<bool> skipped_ = false;

@@ -1,7 +1,8 @@
 #pragma once
+#include "archive/mark.hpp"
 #include "store/log/log_position.hpp"
 
-// What members tell each other to find out whether they share one archive.
+// What members tell each other to find out whether they share one archive, and to mark it.
 namespace strake::server {
 
 // From the primary, four times a second.
@@ -20,6 +21,17 @@ struct ArchiveClaimed {
 // The answer. If the sender's archive lacks that claim, it has been marked.
 struct ArchiveChecked {
   Term term;
+};
+
+// From a primary that goes on without its archive: at first, and then four times a second for as
+// long as it cannot mark that itself.
+struct ArchiveLacks {
+  ArchiveMark mark;
+};
+
+// The answer. The sender has raised the mark, unless it cannot either.
+struct ArchiveMarked {
+  ArchiveMark mark;
 };
 
 }  // namespace strake::server

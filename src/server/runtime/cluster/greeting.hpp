@@ -49,7 +49,8 @@ struct UnknownPost {
 
 // A Failure refuses the link. Each sends its ArchiveState, which a successor will need.
 using Post = std::variant<protocol::Failure, cluster::Message, Reach, Idle, ArchiveState, SentOn,
-                          OldLogin, ArchiveWritten, ArchiveClaimed, ArchiveChecked, UnknownPost>;
+                          OldLogin, ArchiveWritten, ArchiveClaimed, ArchiveChecked, ArchiveLacks,
+                          ArchiveMarked, UnknownPost>;
 
 // The rest are from commands. Each gets one MembersReply. rights.hpp says who may give which.
 struct AskOverview {};

@@ -247,13 +247,7 @@ void MemberHost::on_post(const cluster::Name& from, Post post) {
     port_.confirm(from, idle->process);
   } else if (const auto* login = std::get_if<OldLogin>(&post)) {
     keep(*login);
-  } else if (const auto* written = std::get_if<ArchiveWritten>(&post)) {
-    lookout_.hear(*written);
-  } else if (const auto* claim = std::get_if<ArchiveClaimed>(&post)) {
-    lookout_.check(*claim);
-  } else if (const auto* checked = std::get_if<ArchiveChecked>(&post)) {
-    take_check(from, *checked);
-  } else {
+  } else if (!take_archive_post(from, post)) {
     background_jobs_.post(
         std::bind_front(&MemberHost::take_archive_state, this, from, std::get<ArchiveState>(post)));
   }
@@ -394,9 +388,7 @@ void MemberHost::use_first_start(const cluster::Status& status, Time now) {
 
 void MemberHost::consult_archive(const cluster::Status& status, Time now) {
   lookout_.advance(status, self_, [this] { return member_->outline(); }, now);
-  if (const auto checked = lookout_.take_check()) {
-    for (const auto& [name, heard] : heard_) port_.send(name, *checked);
-  }
+  answer_archive_posts();
   member_->on_archive_read(lookout_.is_ahead(), now);
   member_->on_archive_sought(lookout_.wait(), lookout_.lacks_archive(), now);
   const auto could_archive = [](const cluster::MemberStatus& member) {

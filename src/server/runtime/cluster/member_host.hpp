@@ -40,9 +40,10 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
     Time time;
     Reach reach{.reached = true};
   };
-  // Of this primary's claim to the archive.
-  struct Checks {
-    Term term;
+  // What this primary last asked its standbys to do in the archive.
+  template <class Subject>
+  struct Asked {
+    Subject subject;
     cluster::Names awaited;
     std::shared_ptr<std::promise<void>> done;
   };
@@ -97,10 +98,14 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void share_client_sent_on();
   void take_archive_state(const cluster::Name& from, const ArchiveState& state);
 
-  // These are in archive_sharing.cpp. The first two are for threads that may wait.
-  void await_checks_of(const ArchiveClaimed& claim);
+  // These are in archive_sharing.cpp. The first two are for other threads.
+  template <class Subject>
+  [[nodiscard]] std::future<void> ask_standbys(Post question, Subject subject,
+                                               std::optional<Asked<Subject>>& asked);
   void share_written_archive();
-  void take_check(const cluster::Name& from, const ArchiveChecked& check);
+  // Says whether the post was one of archive_posts.hpp.
+  bool take_archive_post(const cluster::Name& from, const Post& post);
+  void answer_archive_posts();
 
   // These are in witnessing.cpp. The first two are for the listener's thread.
   void hear(protocol::Hello hello);
@@ -152,7 +157,8 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   std::optional<std::string> lost_commit_;                // Found since the store was opened.
   std::vector<OldLogin> old_logins_ = file().old_logins;  // Its file may have yet to get some.
   ArchiveLookout lookout_{resources_.archive, resources_.folder};
-  std::optional<Checks> checks_;
+  std::optional<Asked<Term>> checks_;
+  std::optional<Asked<ArchiveMark>> marks_;
   bool vouch_deferred_ = false;
   bool unchecked_copy_ = false;
   bool unreachable_ = false;

@@ -18,7 +18,6 @@ MemberStore::MemberStore(const MemberResources& resources, AsMember how,
       addition_(std::move(addition)),
       store_(resources.disk, fitted(resources.options.store), how) {
   follow_archive();
-  if (resources.options.archive_required.value_or(false)) store_.tail().require_follower();
   const auto publish = [this](Forced forced) {
     const MutexLock lock(publishing_);
     if (ServiceHost* const served = served_by_) served->on_forced(std::move(forced));
@@ -43,7 +42,7 @@ void MemberStore::follow_archive() {
 }
 
 void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_archive_changed,
-                        const OnClaimed& on_claimed) {
+                        const Standbys& standbys) {
   follow_archive();
   MutexLock lock(choosing_);
   has_chosen_ = true;
@@ -60,13 +59,20 @@ void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_ar
         primary_lease.on_lost_commit(proof.what());
       }
     };
+    const Time deadline = LeaseClock::now() + ArchiveGate::longest_wait;
     archiving_.emplace(*archive, resources_.folder, store_,
                        std::shared_ptr<ArchiveGate>(health, &health->archive()),
                        ArchiverThread::Use::succeeding, report_loss);
     archiving_->limit_wait(time_to_leave_archive);
     if (archiving_->has_halted()) return;
-    on_claimed({store_.replica().log().progress().term, store_.epochs().back().after});
-    mark_what_archive_lacks(health->archive(), *archive, store_);
+    if (standbys.check) {
+      const auto checked =
+          standbys.check({store_.replica().log().progress().term, store_.epochs().back().after});
+      // If the archive has not been reached, the first commit waits for its mark instead.
+      if (health->archive().reached() != 0)
+        std::ignore = checked.wait_for(deadline - LeaseClock::now());
+    }
+    mark_what_archive_lacks(health->archive(), *archive, store_, standbys.mark);
   }
   core::Settings settings =
       core_settings(resources_.folder.keys(), resources_.lineage, resources_.options.store);
@@ -78,11 +84,11 @@ void MemberStore::serve(PrimaryLease& primary_lease, std::function<void()> on_ar
       ServiceHost::Dependencies{resources_.workers, [this] { threads_->on_work(); }, *health,
                                 resources_.alarm, &primary_lease});
   served_by_ = service_.get();
+  const ArchiveSteward::Rule rule{resources_.options.archive_required.value_or(false),
+                                  resources_.folder.directory(), &store_.tail()};
   account_service_ = std::make_unique<AccountService>(
       resources_.folder, store_, store_.accounts().value(), *service_, *health,
-      ArchiveSteward(resources_.archive, archive,
-                     resources_.options.archive_required.value_or(false), *health,
-                     std::move(on_archive_changed)),
+      ArchiveSteward(resources_.archive, archive, rule, *health, std::move(on_archive_changed)),
       resources_.alarm);
 }
 

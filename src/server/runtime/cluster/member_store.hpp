@@ -38,11 +38,14 @@ class MemberStore {
 
   // Learns which archive the log names. A standby keeps log for that.
   void follow_archive();
+  // What they do in the archive for a primary. Neither call waits.
+  struct Standbys {
+    std::function<std::future<void>(const ArchiveClaimed&)> check;  // Null if there is no need.
+    ArchiveMarker::Helpers mark;
+  };
   // `on_archive_changed` is called again and again once the log names another archive.
-  // Nobody is served until `on_claimed` has returned.
-  using OnClaimed = std::function<void(const ArchiveClaimed&)>;
   void serve(PrimaryLease& primary_lease, std::function<void()> on_archive_changed,
-             const OnClaimed& on_claimed);
+             const Standbys& standbys);
   // Both are null until then.
   [[nodiscard]] ServiceHost* service() const { return served_by_; }
   [[nodiscard]] AccountService* account_service() const { return account_service_.get(); }

@@ -98,9 +98,9 @@ void StoreHost::close() {
   });
 }
 
-void StoreHost::start_serving(MemberStore::OnClaimed on_claimed) {
-  in_turn([this, on_claimed = std::move(on_claimed)] {
-    opened()->serve(owner_, [this] { owner_.tell(&Member::on_archive_changed); }, on_claimed);
+void StoreHost::start_serving(MemberStore::Standbys standbys) {
+  in_turn([this, standbys = std::move(standbys)] {
+    opened()->serve(owner_, [this] { owner_.tell(&Member::on_archive_changed); }, standbys);
     routing_.visit([this](Routing::State& route) {
       route.host = opened()->service();
       route.account_service = opened()->account_service();
@@ -275,6 +275,11 @@ ArchiveWritten StoreHost::written_archive() {
   ArchiveGate& gate = server_health->archive();
   return {gate.is_stuck() ? 0 : gate.reached(), open_->store().newest().commit(),
           mark_of(open_->store().accounts()).revision};
+}
+
+std::optional<ArchiveMark> StoreHost::overdue_mark() {
+  const MutexLock lock(mutex_);
+  return service() != nullptr ? open_->server_health()->archive().overdue_mark() : std::nullopt;
 }
 
 std::optional<DurablePosition> StoreHost::durable_position() {

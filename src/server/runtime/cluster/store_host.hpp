@@ -28,7 +28,7 @@ class StoreHost {
   void open(AsMember how);
   void close();
   void wake_log() { opened()->wake_log(); }
-  void start_serving(MemberStore::OnClaimed on_claimed);
+  void start_serving(MemberStore::Standbys standbys);
   void resume_serving();
   void warn_clients(const cluster::Address& heir);
   void stop_serving(const std::optional<cluster::Address>& successor);
@@ -53,6 +53,7 @@ class StoreHost {
   [[nodiscard]] std::vector<std::string> problems();
   void follow_archive();
   [[nodiscard]] ArchiveWritten written_archive();
+  [[nodiscard]] std::optional<ArchiveMark> overdue_mark();
   [[nodiscard]] std::optional<DurablePosition> durable_position();
   void note_backup(CommitNumber commit);
   // As `strake status --json`. Nothing if the core does not answer.

@@ -1,5 +1,6 @@
 #include "store/commit/log_tail.hpp"
 
+#include <limits>
 #include <ranges>
 
 #include "store/log/reader.hpp"
@@ -51,6 +52,12 @@ bool LogTail::admits_commits() const {
   if (!requires_follower_) return true;
   const MutexLock lock(mutex_);
   return listener_ != nullptr && listener_->keeps_up();
+}
+
+CommitNumber LogTail::last_confirmable() const {
+  if (!requires_follower_ || !keeps_log_) return std::numeric_limits<CommitNumber>::max();
+  const MutexLock lock(mutex_);
+  return listener_ != nullptr ? listener_->stored() : 0;
 }
 
 void LogTail::on_sealed(const Group& group) {

@@ -32,6 +32,8 @@ class LogTail {
     virtual void on_news() = 0;
     virtual void on_force_ended() = 0;
     [[nodiscard]] virtual bool keeps_up() { return true; }
+    // The newest commit that it is known to have made safe.
+    [[nodiscard]] virtual CommitNumber stored() { return 0; }
   };
 
   LogTail(const Disk& disk, const Segments& segments, const LogWriter& log, const Root& root,
@@ -40,9 +42,11 @@ class LogTail {
   // Whether to keep log for a follower, which it does at first. If not, there may be none, and one
   // that comes later begins where the cleaner is.
   void keep_log(bool keep) { keeps_log_ = keep; }
-  // From now on, commits are admitted only while a follower listens and keeps up.
-  void require_follower() { requires_follower_ = true; }
+  // If so, commits are admitted only while a follower listens and keeps up, and none that it lacks
+  // may be confirmed, even if it is visible.
+  void require_follower(bool required) { requires_follower_ = required; }
   [[nodiscard]] bool admits_commits() const;
+  [[nodiscard]] CommitNumber last_confirmable() const;
   // From now on an excerpt may end with the group that is being forced, so that the follower can
   // force it too. Null ends that.
   void feed(Listener* listener);
