@@ -26,6 +26,12 @@ class UnfinishedCopy : public Error {
   using Error::Error;
 };
 
+// The disk has twice refused the journal, and given the root in between. That may yet pass.
+class UnreadableJournal : public Corrupt {
+ public:
+  using Corrupt::Corrupt;
+};
+
 // The log cannot be read on from a point that it is known to have passed.
 class DamagedLog : public Corrupt {
  public:

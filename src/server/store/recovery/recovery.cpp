@@ -20,7 +20,7 @@ CommitNumber load_checkpoint(Disk& disk, Checkpoints& checkpoints, bool member) 
     try {
       read_journal(disk, root, [](const JournalEntry& /*entry*/) {});
     } catch (const DiskError& error) {
-      throw Corrupt(error.what());
+      throw UnreadableJournal(error.what());
     }
     throw;
   }
