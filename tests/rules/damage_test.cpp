@@ -374,6 +374,71 @@ TEST_F(W5, D6ErasingGetsPastAnEditor) {
   expect_all_well();
 }
 
+// A page reads badly for only part of a call.
+class PassingDamage : public W5 {
+ protected:
+  const std::string drawing = "the drawing" + std::string(3000, 'd');
+};
+
+TEST_F(PassingDamage, ARevertRevivesWhatItsOwnDropCouldNotRead) {
+  const Revision issued = a.db.create_revision("B");
+  clean();
+  damage(page_of(p));
+  Actor(world, "newcomer").db.update([&](Transaction& txn) {
+    txn.drop_file("p");
+    flip(page_of(p));
+    EXPECT_EQ(txn.revert("p", issued).revived, 2U);
+  });
+  EXPECT_EQ(truth(p), "0");
+  EXPECT_EQ(truth(p2), "0");
+}
+
+TEST_F(PassingDamage, ARevertErasesNoPageWhicheverOfItsReadsFail) {
+  const Revision issued = a.db.create_revision("B");
+  a.db.update([&](Transaction& txn) { txn.create_near(p, bytes_of(drawing)); });
+  clean();
+  damage(page_with("the drawing"));
+  ASSERT_THAT(losses(true), Not(IsEmpty()));  // It sets p's page aside too, for the stub.
+  clean();
+  const auto usual = server.disk().before;
+  for (int sound_reads = 0, reads = 1; reads > sound_reads; ++sound_reads) {
+    restart_server();
+    reads = 0;
+    server.disk().before = [&](const auto& operation) {
+      const bool read = operation.kind == SimDisk::Operation::Kind::read;
+      if (read && operation.name == "pages/images" && reads++ == sound_reads) flip(page_of(p));
+      return usual(operation);
+    };
+    try {
+      Actor(world, "newcomer").db.update([&](Transaction& txn) { txn.revert("p", issued); });
+      reads = std::min(reads, sound_reads + 1);
+    } catch (const Corrupt&) {
+      reads = sound_reads + 2;
+    }
+    server.disk().before = usual;
+    if (reads > sound_reads) flip(page_of(p));
+    ASSERT_EQ(truth(p2), "0") << sound_reads;
+  }
+}
+
+TEST_F(PassingDamage, AComparisonDoesNotTakeAChunkThatItCannotReadForAChange) {
+  a.write({p}, drawing);
+  const Revision issued = a.db.create_revision("B");
+  a.write({p}, "small");
+  a.write({p}, drawing);
+  clean();
+  const auto count_changes = [&] {
+    return Actor(world, "newcomer").db.view([&](View& view) {
+      return std::ranges::distance(view.changes(issued, objects.file));
+    });
+  };
+  const PageId chunk = page_with("the drawing");
+  damage(chunk);
+  EXPECT_THROW(count_changes(), Corrupt);
+  damage(chunk);
+  EXPECT_EQ(count_changes(), 0);
+}
+
 class SetAside : public W5 {
  protected:
   SetAside() {

@@ -182,8 +182,11 @@ void supersede_what_is_aside(client::Work& update, FileId file, CommitNumber rev
     if (aside.commit <= revision || aside.touched.is_all()) continue;
     if (update.file_of(aside.page) == file) pages.insert(aside.page);
   }
-  for (const PageId page : pages)
-    update.erase_lost(page, Remnant::known_part(update.read_page(page)));
+  for (const PageId id : pages) {
+    const Page page = update.read_page(id);
+    if (const auto remnant = Remnant::of(page)) remnant->loss.raise();
+    update.erase_lost(id, page);
+  }
 }
 
 }  // namespace
@@ -201,7 +204,7 @@ Reverted Transaction::revert(std::string_view file, const Revision& to,
     }
     bring_file_back(update, file, *number);
     const auto id = static_cast<FileId>(*number);
-    std::vector<ObjectId> own = client::PageScan::lock(update.work, id);
+    std::vector<ObjectId> own = client::PageScan::lock(update.work, id, old);
     client::Work now(*update.client);
     const Reverted done = Reverter(update, old, now, part_after).run(id, std::move(own));
     if (!done.stopped_after) {

@@ -1,6 +1,7 @@
 #include "engine/writing/page_scan.hpp"
 
 #include "model/limits.hpp"
+#include "model/remnant.hpp"
 
 namespace strake::client {
 namespace {
@@ -48,12 +49,19 @@ PageScan::PageScan(Work& work, FileId file, PageId first) : work_(work) {
   }
 }
 
-std::vector<ObjectId> PageScan::lock(Work& update, FileId file) {
+std::vector<ObjectId> PageScan::lock(Work& update, FileId file, Work& other) {
   const auto runs = pages_to_visit(list_pages(update.participant_, file), update.writes_);
   std::vector<ObjectId> written;
   for (const PageId page : update.writes_.pages()) {
-    if (has_page(runs, page)) update.writes_.list_written(page, written);
+    if (!has_page(runs, page)) continue;
+    update.writes_.list_written(page, written);
+    if (!update.writes_.is_cleared(page)) continue;
+    const Page others = other.read_page(page);
+    if (const auto remnant = Remnant::of(others)) remnant->loss.raise();
+    for (const Object& object : others.objects()) written.push_back(object_id(page, object.serial));
   }
+  std::ranges::sort(written);
+  written.erase(std::ranges::unique(written).begin(), written.end());
   return written;
 }
 

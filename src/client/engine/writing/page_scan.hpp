@@ -20,8 +20,9 @@ class PageScan {
   // It keeps nothing in the cache. With `since`, the server sends only the pages that have changed
   // after that commit.
   PageScan(Work& view, std::span<const PageRun> runs, std::optional<CommitNumber> since = {});
-  // Only locks the file. Returns the objects that the update has written there, ascending.
-  [[nodiscard]] static std::vector<ObjectId> lock(Work& update, FileId file);
+  // Only locks the file. Returns the objects that the update has written there, ascending. For a
+  // page that it has cleared unread, those are all that `other` has on it.
+  [[nodiscard]] static std::vector<ObjectId> lock(Work& update, FileId file, Work& other);
   [[nodiscard]] std::optional<Step> next();
   // Is shown each committed page as it comes, which is some way before next() gives it.
   void preview(std::function<void(PageId, const Page&)> show) { preview_ = std::move(show); }

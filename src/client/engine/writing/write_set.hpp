@@ -45,6 +45,7 @@ class WriteSet {
   // Whether its writes are all that the page holds: it is private, or has been cleared.
   [[nodiscard]] bool covers(PageId page) const;
   [[nodiscard]] bool may_cover() const { return may_cover_; }
+  [[nodiscard]] bool is_cleared(PageId page) const { return pages_.at(page).cleared; }
 
   [[nodiscard]] const Write* find(ObjectId id) const;
   // The write that gives an object a copy of `bytes`.

@@ -152,10 +152,12 @@ class Comparer {
 
   void compare_objects(PageId page, FileId file, const Page& from, const Page& to) {
     for_each_difference(from, to, [&](Serial serial, const Stored& before, const Stored& after) {
-      if (before && after &&
-          have_same_chunks(store_, job_.rights.get(), {job_.from, *before}, {job_.to, *after},
-                           read_bytes_)) {
-        return;
+      if (before && after) {
+        const ChunkVerdict verdict =
+            compare_chunks(store_, job_.rights.get(), {job_.from, *before}, {job_.to, *after});
+        read_bytes_ += verdict.read_bytes;
+        if (verdict.damage) damage_ = verdict.damage;
+        if (verdict.same) return;
       }
       using enum Difference::Kind;
       const Difference::Kind if_there_before = after ? changed : erased;

@@ -8,9 +8,15 @@ struct ObjectVersion {
   Object object;
 };
 
-// Whether either is stored in chunks, and both have the same bytes. Not if either is damaged, or
-// lists a chunk that `rights` forbid. It may wait for the disk, and adds to `read_bytes`.
-[[nodiscard]] bool have_same_chunks(Store& store, const Rights* rights, const ObjectVersion& one,
-                                    const ObjectVersion& other, std::size_t& read_bytes);
+struct ChunkVerdict {
+  bool same = false;
+  std::optional<std::string> damage;  // If set, nothing that could be read differs.
+  std::size_t read_bytes = 0;
+};
+
+// They are the same if either is stored in chunks, and both have the same bytes. Not if either
+// lists a chunk that `rights` forbid. It may wait for the disk.
+[[nodiscard]] ChunkVerdict compare_chunks(Store& store, const Rights* rights,
+                                          const ObjectVersion& one, const ObjectVersion& other);
 
 }  // namespace strake::core
