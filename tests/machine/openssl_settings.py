@@ -31,6 +31,12 @@ def test_gnutls_without_ed25519_and_with_a_key_log():
     assert not Path("keys.log").exists()
 
 
+def test_gnutls_with_its_debugging_on():
+    server = Server(launcher=("env", "GNUTLS_DEBUG_LEVEL=9"))
+    succeed(patient_cli("put", "frame", "--url", server.url, input="steel"))
+    assert "KEY" not in server.log()
+
+
 def tls_defaults(setting):
     return f"ssl_conf = ssl\n[ssl]\nsystem_default = system\n[system]\n{setting}"
 

@@ -213,6 +213,7 @@ class ServerSession final : public net::TlsSession {
 net::TlsContext server_tls(std::string_view private_key) {
   static const int started = gnutls_global_init();
   require(started);
+  gnutls_global_set_log_level(0);  // The environment could have it log each connection's keys.
   const auto parse = [](gnutls_priority_t* made) {
     return gnutls_priority_init(made, algorithms, nullptr);
   };
