@@ -298,6 +298,49 @@ TEST(StoredTrail, StaysWithinItsSizeAndSaysWhereItBegins) {
               testing::ThrowsMessage<TrailGap>(HasSubstr("begins after " + begins.to_string())));
 }
 
+TEST(StoredTrail, KeepsMostOfALowerLimitThoughItsVolumesAreLarger) {
+  TrailOptions large = StoreOptions::tiny().trail;
+  large.volume_bytes = 4 << 20;
+  TrailRig rig(17, large);
+  rig.churn(1000);
+  rig.settle();
+  const std::uint64_t limit = rig.options.trail.bytes = rig.bytes_on_disk() / 2;
+  rig.restart();
+  for (int round = 0; round < 10; ++round) {
+    rig.churn(100);
+    rig.settle();
+    EXPECT_GT(rig.bytes_on_disk(), limit * 3 / 4) << round;
+  }
+  EXPECT_LT(rig.bytes_on_disk(), limit * 9 / 8);
+  EXPECT_EQ(rig.verify(), rig.after({}, 0).begins.commit);
+}
+
+TEST(StoredTrail, IndexesAVeryWideCommitByItsPages) {
+  SimDisk disk(18);
+  disk.make_folder("pages");
+  trail::Trail trail(disk, {});
+  trail.open(7, {});
+  trail::Entry wide{.position = {7, 1}};
+  for (PageId page = TrailRig::first_page; page < TrailRig::first_page + 1000; ++page) {
+    for (Serial serial = 2; serial <= 2000; serial += 2)
+      wide.items.push_back({trail::Item::Kind::objects, page, serial, serial});
+  }
+  trail.add(wide);
+  trail.continue_at({8, 1});  // This completes the volume.
+  ASSERT_TRUE(trail.save());
+  while (trail.index_some() == storage::Progress::some) {
+  }
+  const auto indexes = trail.shelf().volumes.at(0).indexes;
+  ASSERT_EQ(indexes.size(), 1);
+  EXPECT_LT(indexes[0]->bytes(), 100'000);
+  const auto changes = [&](Serial serial) {
+    const ObjectId id = object_id(TrailRig::first_page + 500, serial);
+    return trail::list_changes(trail, {{}, 1, 10}, id).entries.size();
+  };
+  EXPECT_EQ(changes(2) + changes(1000) + changes(2000), 3);
+  EXPECT_EQ(changes(1001), 0);
+}
+
 TEST(StoredTrail, KeepsAllOfItsAgeAndLittleMore) {
   TrailOptions brief = StoreOptions::tiny().trail;
   brief.age = std::chrono::days(32);

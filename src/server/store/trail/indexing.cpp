@@ -6,6 +6,8 @@ namespace strake::trail {
 namespace {
 
 constexpr std::size_t postings_per_merging_step = 1 << 18;
+// A larger entry gets one posting for each page, so that sorting takes little memory.
+constexpr std::size_t most_bytes_indexed_exactly = 256 << 10;
 
 std::uint64_t page_and_stretch(const Posting& posting) {
   return std::uint64_t{posting.page} << 32 | posting.stretch;
@@ -49,6 +51,23 @@ void add_joined(std::span<Posting> postings, IndexWriter& writer) {
   }
 }
 
+void add_postings(const PackedEntry& entry, Stretch stretch, std::vector<Posting>& postings) {
+  const bool is_wide = entry.items.size() > most_bytes_indexed_exactly;
+  const std::size_t earlier = postings.size();
+  entry.for_each_item([&](const Item& item) {
+    if (!item.is_of_objects()) return;
+    const Posting posting =
+        item.kind == Item::Kind::objects
+            ? Posting{item.page, stretch, item.first, item.last}
+            : Posting{item.page, stretch, 0, std::numeric_limits<Serial>::max()};
+    if (is_wide && postings.size() > earlier && postings.back().page == item.page) {
+      postings.back().last = std::max(postings.back().last, posting.last);
+    } else {
+      postings.push_back(posting);
+    }
+  });
+}
+
 }  // namespace
 
 BuiltIndex build_index(Disk& disk, const Volume& volume, Mark limit, Stretch end) {
@@ -71,13 +90,7 @@ BuiltIndex build_index(Disk& disk, const Volume& volume, Mark limit, Stretch end
       }
       const auto& entry = std::get<PackedEntry>(next);
       summary.through = entry.mark;
-      entry.for_each_item([&](const Item& item) {
-        if (item.kind == Item::Kind::objects) {
-          postings.push_back({item.page, stretch, item.first, item.last});
-        } else if (item.kind == Item::Kind::emptied) {
-          postings.push_back({item.page, stretch, 0, std::numeric_limits<Serial>::max()});
-        }
-      });
+      add_postings(entry, stretch, postings);
     }
     summary.through_in = reader.entry_block() / stretch_blocks;
   } catch (const DiskError&) {

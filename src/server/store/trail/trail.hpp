@@ -56,6 +56,8 @@ class Trail {
   // Removes a volume that has passed the limits, and the files that nothing needs.
   [[nodiscard]] Progress trim();
   [[nodiscard]] Progress index_some();
+  // For a restore, which has one thread, and learns as it goes how much room there is.
+  void set_limit(std::uint64_t bytes) { options_.bytes = bytes; }
 
   [[nodiscard]] Disk& disk() const { return disk_; }
   [[nodiscard]] Shelf shelf() const;
@@ -85,6 +87,7 @@ class Trail {
   [[nodiscard]] bool save(const Volume& volume);
   // Nothing until the time of day has run steadily for a while.
   [[nodiscard]] std::optional<WallTime> settled_time();
+  [[nodiscard]] bool is_oldest_in_excess() const STRAKE_REQUIRES(mutex_);
   [[nodiscard]] bool is_oldest_expired(WallTime now) const STRAKE_REQUIRES(mutex_);
   // Says whether it has gone on to work on the volume.
   [[nodiscard]] bool index(const Shelf& shelf, std::size_t place);
@@ -92,7 +95,7 @@ class Trail {
   void adopt(const std::shared_ptr<Index>& index);
 
   Disk& disk_;
-  const TrailOptions options_;
+  TrailOptions options_;
 
   EntryPacker packer_;                 // For the thread that adds.
   std::optional<Time> retry_save_at_;  // For the one that saves, after a lack of room.

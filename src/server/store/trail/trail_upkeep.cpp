@@ -104,6 +104,17 @@ std::optional<WallTime> Trail::settled_time() {
   return passed >= clock_settling_time ? std::optional(now) : std::nullopt;
 }
 
+// A restore, or a higher limit, may have left a volume that is most of the trail. That stays until
+// newer entries can take its place.
+bool Trail::is_oldest_in_excess() const {
+  const Volume& oldest = volumes_.front();
+  std::uint64_t own = std::uint64_t{oldest.saved} * block_size;
+  for (const auto& index : oldest.indexes) own += index->bytes();
+  const std::uint64_t all = bytes();
+  const std::uint64_t usual = options_.bytes / TrailOptions::least_volumes;
+  return all > options_.bytes && all - own >= options_.bytes - 3 * usual;
+}
+
 // Its entries are older than any later volume. But a date that is before its own, or still to come,
 // is from a wrong clock. One that is only a little early cannot be told, and gains it nothing.
 bool Trail::is_oldest_expired(WallTime now) const {
@@ -127,7 +138,7 @@ Progress Trail::trim() {
       std::chrono::abs(time_between(last.name.begun, now)) > options_.age_per_volume()) {
     begin_volume(Kind::entries, last.name.history, newest_);
   }
-  while (volumes_.size() > 1 && (options_.keep_none() || bytes() > options_.bytes ||
+  while (volumes_.size() > 1 && (options_.keep_none() || is_oldest_in_excess() ||
                                  (settled && is_oldest_expired(*settled)))) {
     probe<"trail trimmed">();
     discard(volumes_.front());
