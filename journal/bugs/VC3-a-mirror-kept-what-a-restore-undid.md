@@ -12,4 +12,7 @@ at that error, and the watches of 0.5.0 say `reread`, so no program needs a new 
 
 **Tests.** `WatchesFromPositions.SayRereadInANewHistoryThatKeptTheirPosition` and `.AMirrorGetsAllThatWasKeptAndIsThenStoppedAtTheNewHistory`, and `Python.test_trail_recipes`.
 
+With the fix taken out, 14 of the first 100 seeds with mirrors fail, from 1007, 1012 and 1037 on, and 11 with `--cluster`, from 1097 on. Both kinds of mirror find it.
+The first version of that workload found nothing in 200 seeds: it only created objects, so no view was ever ahead of its position.
+
 **Cost.** Mirrors read everything again even after a restore that lost nothing, since the server cannot know that. An exporter that catches no `TrailGap` stops there.

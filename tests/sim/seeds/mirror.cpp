@@ -17,7 +17,10 @@ void Mirror::follow_while(const std::function<bool()>& goes_on) {
   while (goes_on()) {
     try {
       step();
-      if (dice_.percent(10)) stop();
+      if (dice_.percent(20)) {
+        stop();
+        world_.scheduler().sleep(dice_.scale(habits_.longest_pause, 10 * habits_.longest_pause));
+      }
     } catch (const Error& error) {
       world_.scheduler().trace("{} stops: {}", machine().name(), error.what());
       stop();
@@ -154,7 +157,8 @@ Mirror::Objects Mirror::scan(Database& database) const {
 }
 
 void Mirror::pause() {
-  if (!hurries_) world_.scheduler().sleep(dice_.scale(1ms, habits_.longest_pause));
+  if (!hurries_)
+    world_.scheduler().sleep(dice_.scale(habits_.longest_pause / 10, habits_.longest_pause));
 }
 
 void Mirror::stop() {

@@ -40,7 +40,7 @@ void Mirrors::start() {
     const bool watches = i % 2 == 1;  // A standby has no watches.
     const Mirror::Habits habits{.watches = watches,
                                 .prefers_standby = !watches && plan_.reads_from_standbys,
-                                .longest_pause = dice.scale(20ms, 3s)};
+                                .longest_pause = dice.scale(20ms, 1s)};
     mirrors_.emplace_back(world_, fmt::format("mirror{}", i), habits);
   }
   follow_while([this] { return crew_.has_work(); });
@@ -76,16 +76,17 @@ void Mirrors::audit(Database& database, bool may_have_gaps) {
 }
 
 void Mirrors::audit_a_restore(Database& database, const Action& keep_disk, const Action& go_back) {
+  const std::vector<ObjectId> parts = make_parts(database);
   // It expires as this ends, even by an exception.
   auto editing = std::make_shared<bool>();
   follow_while([alive = std::weak_ptr(editing)] { return !alive.expired(); });
-  edit_for_a_while(database);
+  edit_for_a_while(database, parts);
   const TrailPosition kept = database.position();
   keep_disk();
-  edit_for_a_while(database);
+  edit_for_a_while(database, parts);
   go_back();
   world_.scheduler().sleep(plan_.server.core.read_lease);
-  edit_for_a_while(database);
+  edit_for_a_while(database, make_parts(database));
   editing.reset();
   await_end();
   catch_up(database, "after a restore");
@@ -97,19 +98,29 @@ void Mirrors::audit_a_restore(Database& database, const Action& keep_disk, const
   }
 }
 
-void Mirrors::edit_for_a_while(Database& database) {
-  Dice& dice = world_.scheduler().dice();
-  for (auto left = dice.between(1, 8); left > 0; --left) {
-    try {
-      database.update([&](Transaction& txn) {
-        std::vector<FileId> files;
-        for (const auto& [name, file] : txn.files()) files.push_back(file);
-        txn.create(dice.pick(files), bytes_of(std::to_string(dice.next())));
-      });
+// A mirror reads ahead of its position only if the same objects change again and again.
+std::vector<ObjectId> Mirrors::make_parts(Database& database) {
+  std::vector<FileId> files = database.view([](View& view) {
+    std::vector<FileId> all;
+    for (const auto& [name, file] : view.files()) all.push_back(file);
+    return all;
+  });
+  std::vector<ObjectId> parts;
+  for (const FileId file : files) try {
+      parts.push_back(database.update([&](Transaction& txn) { return txn.create(file, {}); }));
     } catch (const Claimed& error) {  // The crew has left the file checked out.
       world_.scheduler().trace("the auditor is refused: {}", error.what());
     }
-    world_.scheduler().sleep(dice.scale(1ms, 500ms));
+  return parts;
+}
+
+void Mirrors::edit_for_a_while(Database& database, const std::vector<ObjectId>& parts) {
+  Dice& dice = world_.scheduler().dice();
+  const Duration longest_rest = dice.scale(10ms, 300ms);
+  for (auto left = parts.empty() ? 0 : dice.between(2, 12); left > 0; --left) {
+    const std::string text = std::to_string(dice.next());
+    database.update([&](Transaction& txn) { txn.write(dice.pick(parts), bytes_of(text)); });
+    world_.scheduler().sleep(dice.scale(longest_rest / 10, longest_rest));
   }
 }
 

@@ -23,7 +23,8 @@ class Mirrors {
 
  private:
   void follow_while(const std::function<bool()>& goes_on);
-  void edit_for_a_while(Database& database);
+  [[nodiscard]] std::vector<ObjectId> make_parts(Database& database);
+  void edit_for_a_while(Database& database, const std::vector<ObjectId>& parts);
   void catch_up(Database& database, const char* when);
   void complain(std::string text);
 
