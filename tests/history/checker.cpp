@@ -10,6 +10,7 @@
 #include "history/revisions.hpp"
 #include "history/states.hpp"
 #include "history/tellings.hpp"
+#include "model/address.hpp"
 
 namespace strake::history {
 namespace {
@@ -291,10 +292,15 @@ class Checker {
         }
       });
       const Key key{Key::Space::object, fmt::underlying(refusal.object)};
-      const auto changes_it = [&](const Operation& it) { return it.key == key && !is_read(it); };
+      // Where the server cannot tell, any write to the object's page explains it.
+      const auto changes_it = [&](const Operation& it) {
+        const bool is_near =
+            it.key.space == key.space && page_of(ObjectId{it.key.index}) == page_of(refusal.object);
+        return (refusal.certain ? it.key == key : is_near) && !is_read(it);
+      };
       const auto explains = [&](const auto& writer) {
         const Attempt& other = *writer.second;
-        return other.process != refusal.process &&
+        return (other.process != refusal.process || !refusal.certain) &&
                other.end - options_.clock_error <= refusal.until &&
                first_known.at(*other.id) + options_.clock_error >= claimed &&
                std::ranges::any_of(other.operations, changes_it);

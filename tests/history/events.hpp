@@ -102,6 +102,7 @@ struct Refusal {
   ObjectId object{};
   Duration from{};
   Duration until{};
+  bool certain = true;  // Otherwise it said that the server could not tell.
 };
 
 // Transaction `id` replaces an object with the result of a long edit, which claimed it at `claimed`

@@ -52,8 +52,9 @@ std::string line_of(const Holding& holding) {
 }
 
 std::string line_of(const Refusal& refusal) {
-  return fmt::format("refusal {} {} {:x} {} {}", refusal.machine, refusal.process,
-                     fmt::underlying(refusal.object), refusal.from.count(), refusal.until.count());
+  return fmt::format("refusal {} {} {:x} {} {} {:d}", refusal.machine, refusal.process,
+                     fmt::underlying(refusal.object), refusal.from.count(), refusal.until.count(),
+                     refusal.certain);
 }
 
 std::string line_of(const Tenure& tenure) {
@@ -249,9 +250,9 @@ Event parse_line(std::string_view line) {
         words.time(),   words.time(),   words.time()};
   }
   if (type == "refusal") {
-    return Refusal{words.number(), words.number(),
-                   ObjectId{to_number<std::uint64_t>(words.next(), 16)}, words.time(),
-                   words.time()};
+    return Refusal{
+        words.number(), words.number(), ObjectId{to_number<std::uint64_t>(words.next(), 16)},
+        words.time(),   words.time(),   words.number() != 0};
   }
   if (type == "tenure") {
     return Tenure{words.number(), words.number(),

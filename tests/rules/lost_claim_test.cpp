@@ -1,3 +1,4 @@
+#include "base/steps.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -229,6 +230,56 @@ TEST_F(LostClaim, AB2StopsASaveOverTheUndoOfAnEditThatItHasRead) {
     restart_server();
     a.write({p}, "0");
   }
+}
+
+TEST_F(LostClaim, StopsASaveOverTheUndoOfAnEditThatOnlyAnotherConnectionRead) {
+  Claim claim = a.db.claim(p);
+  restart_server();
+  b.write({p}, "mistake");
+  const std::string draft = c.read(p);
+  b.write({p}, "0");
+  restart_server();
+  EXPECT_THROW(a.write({p}, draft + ", painted"), ClaimLost);
+  EXPECT_EQ(truth(p), "0");
+  claim = a.db.claim(p);
+  EXPECT_THROW(a.write({p}, draft + ", painted"), ClaimLost);
+  a.write({p}, a.read(p) + ", painted");
+}
+
+TEST_F(LostClaim, WithNoTrailToAskAChangeToThePageStopsASaveUntilItIsMerged) {
+  server.options.store.trail.bytes = 0;
+  restart_server();
+  Claim claim = a.db.claim(std::array{p, q});
+  restart_server();
+  b.write({p}, "mistake");
+  b.write({p}, "0");
+  pass(1min);
+  a.write({q}, "A");
+  EXPECT_THAT([&] { a.write({p}, "draft"); },
+              testing::ThrowsMessage<ClaimLost>(testing::HasSubstr("may have changed")));
+  claim = a.db.claim(p);
+  a.read(p);
+  b.write({p2}, "B");  // The new claim shows that this is a neighbour's.
+  pass(1min);
+  a.write({p}, "merged");
+}
+
+TEST_F(LostClaim, AskingAboutOneOrReleasingItVisitsNoOther) {
+  const auto ids = a.db.update([&](Transaction& txn) {
+    std::vector<ObjectId> made(300);
+    for (ObjectId& id : made) id = txn.create(file, {});
+    return made;
+  });
+  std::vector<Claim> claims;
+  for (const ObjectId id : ids) claims.push_back(a.db.claim(id));
+  lose_session(a);
+  const Claim fresh = a.db.claim(q);
+  const std::uint64_t before = steps_taken;
+  for (Claim& claim : claims) {
+    EXPECT_FALSE(claim.held());
+    claim.release();
+  }
+  EXPECT_LE(steps_taken - before, claims.size());
 }
 
 TEST_F(LostClaim, StopsASaveOverTheUndoOfAnEditThatCameUnasked) {

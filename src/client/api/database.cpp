@@ -55,21 +55,17 @@ Verdict Database::outcome(TransactionId id) { return client()->outcome(id); }
 
 Claim Database::claim(std::span<const ObjectId> objects, std::string_view label) {
   const auto read = [&] {
-    client::ClaimedObjects::Reading reading;
+    client::ClaimedObjects::State state;
     api::run_view(client(), [&](const auto& attempt) {
       api::Attempt::Open& open = attempt->open();
       open.work.prefetch(objects);
+      for (const ObjectId id : objects) std::ignore = open.objects.get(id);
       client::Participant& participant = open.work.participant();
-      reading.digests.clear();
-      for (const ObjectId id : objects) {
-        reading.digests.push_back(
-            client::ClaimedObjects::digest_of(open.objects.get(id), participant.history()));
-      }
       const auto lock = participant.lock();
       participant.raise_failure();
-      reading.state = participant.state();
+      state = participant.state();
     });
-    return reading;
+    return state;
   };
   read();  // Nobody may claim what the library needs to write, even for a moment.
   for (unsigned breaks = 0; breaks <= client::most_breaks; ++breaks) {

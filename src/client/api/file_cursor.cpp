@@ -38,7 +38,7 @@ bool FileCursor::load(const Object& listed) {
     copy_ = object->kind == Kind::stub ? read_large(*object) : Buffer::copy(object->bytes);
     entry_.bytes = copy_.bytes();
   }
-  work_->note_read(entry_.id, *object);
+  work_->note_read(entry_.id);
   return true;
 }
 

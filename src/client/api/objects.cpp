@@ -31,15 +31,14 @@ std::vector<std::optional<Bytes>> Objects::read_many(std::span<const ObjectId> i
   prefetch(ids);
   const client::WithChunks whole(work_->wishes());
   std::vector<std::optional<Bytes>> all;
-  std::vector<std::pair<ObjectId, Object>> found;
   all.reserve(ids.size());
-  found.reserve(ids.size());
   for (const ObjectId id : ids) {
     const std::optional<Object> stored = required ? get(id) : find(id);
     all.push_back(stored ? std::optional(contents(id, *stored)) : std::nullopt);
-    if (stored) found.emplace_back(id, *stored);
   }
-  for (const auto& [id, stored] : found) work_->note_read(id, stored);
+  for (std::size_t i = 0; i < ids.size(); ++i) {
+    if (all[i]) work_->note_read(ids[i]);
+  }
   return all;
 }
 

@@ -28,7 +28,7 @@ class Objects {
   // The user's bytes, for the program. They last until release().
   [[nodiscard]] Bytes bytes(ObjectId id, const Object& stored) {
     const Bytes all = contents(id, stored);
-    work_->note_read(id, stored);
+    work_->note_read(id);
     return all;
   }
   // Likewise of several. If it throws, as for a `required` one that is missing, none counts as

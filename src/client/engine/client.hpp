@@ -75,9 +75,9 @@ class Client final : private Link::Listener {
 
   [[nodiscard]] protocol::Key claim(std::span<const ObjectId> objects, const std::string& label);
   // Keeps commits from overwriting another's change to the objects once the claim has been lost, as
-  // ClaimedObjects says. `read` gives their digests. False if it was lost too soon for that.
+  // ClaimedObjects says. `read` gives a state of them. False if it was lost too soon for that.
   [[nodiscard]] bool guard(protocol::Key claim, std::span<const ObjectId> objects,
-                           const std::function<ClaimedObjects::Reading()>& read);
+                           const std::function<ClaimedObjects::State()>& read);
   // Whether the claim's session is the present one, for all that the client has heard.
   [[nodiscard]] bool was_granted(protocol::Key claim);
   // Whether the server honours the claim, which it asks if it is unsure. With no answer, or none

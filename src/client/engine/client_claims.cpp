@@ -42,7 +42,7 @@ protocol::Key Client::claim(std::span<const ObjectId> objects, const std::string
 }
 
 bool Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
-                   const std::function<ClaimedObjects::Reading()>& read) {
+                   const std::function<ClaimedObjects::State()>& read) {
   Lock lock(mutex_);
   claimed_.add(claim, objects, link_->thread());
   // The claim does not stop these, and has missed their sending, so the read must follow them.
@@ -54,9 +54,11 @@ bool Client::guard(protocol::Key claim, std::span<const ObjectId> objects,
   }
   if (!has_claim(claim)) return false;  // Such a commit may be in doubt, and come after the read.
   lock.unlock();
-  const ClaimedObjects::Reading reading = read();
+  const ClaimedObjects::State state = read();
   lock.lock();
-  claimed_.fill(claim, reading);
+  claimed_.fill(claim, state);
+  if (!has_claim(claim)) claimed_.note_loss(claim);
+  if (has_lost_claims_ || !has_claim(claim)) look_for_lost_claims();
   return true;
 }
 
@@ -99,10 +101,8 @@ void Client::tell_of_loss(protocol::Key claim) {
 }
 
 void Client::look_for_lost_claims() {
-  has_lost_claims_ = claimed_.note_losses([this](protocol::Key key) {
-    client_mutex.assume_held();
-    return has_claim(key);
-  });
+  if (!connected()) claimed_.note_loss_of_all();
+  has_lost_claims_ = claimed_.may_have_lost_any();
 }
 
 void Client::release(protocol::Key claim, ClaimedObjects::Parting parting) noexcept {
@@ -117,6 +117,7 @@ void Client::release(protocol::Key claim, ClaimedObjects::Parting parting) noexc
 
 bool Client::give_up(protocol::Key claim) noexcept {
   if (!current_ || current_->claims.erase(claim) == 0) return false;
+  claimed_.note_loss(claim);
   announce_end(claim);
   tell();
   return true;

@@ -133,6 +133,7 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
   pace_.note_handshake(now() - greeted);
   ++counters_.sessions;
   has_used_primary_ |= !welcome.from_standby;
+  claimed_.note_loss_of_all();
   look_for_lost_claims();
   identify();
 }
@@ -144,15 +145,6 @@ void Client::take(protocol::ServerMessage message) {
   for (const CheckOutNumber number : message.notices.lapsed) check_outs_.remove(number);
   for (const protocol::Key watch : current_->feeds.take(message, session.id())) {
     session.announce_end(watch);
-  }
-  for (const protocol::Answer& answer : message.answers) {
-    const auto* pages = claimed_.empty() ? nullptr : std::get_if<protocol::Pages>(&answer.reply);
-    if (pages != nullptr)
-      claimed_.note_pages(*pages, counters_.restores, session.witness().history);
-  }
-  // Claims judge bytes that come as objects, so a claimed page's must not come as redo.
-  for (protocol::Change& change : message.notices.changes) {
-    if (change.redo.size() > 0 && claimed_.has_any_on(change.page)) change.redo = {};
   }
   const bool called_back = session.receive(std::move(message), now());
   claimed_.take_replies();

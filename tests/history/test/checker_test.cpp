@@ -298,6 +298,15 @@ TEST_F(Checker, CatchesAClaimLostThatNoEditExplains) {
   EXPECT_THAT(found(), ElementsAre(Anomaly::false_loss));
 }
 
+TEST_F(Checker, CatchesAnUnsureClaimLostThatNoEditOfThePageExplains) {
+  const ObjectId part{x.index};
+  history.insert(history.end(),
+                 {Holding{0, 2, part, 2s, 3s, 3s}, Refusal{0, 2, part, 6s, 7s, false}});
+  EXPECT_THAT(found(), ElementsAre(Anomaly::false_loss));
+  commit(2, 4, 5, {write(y, 2)});
+  EXPECT_THAT(found(), IsEmpty());
+}
+
 TEST_F(Checker, CatchesASaveOverAnEditThatItsDraftLacked) {
   const ObjectId part{x.index};
   commit(2, 4, 5, {write(x, 2)});

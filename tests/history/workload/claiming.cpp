@@ -39,6 +39,10 @@ bool Worker::widen(ObjectId object, ObjectId further, Claim& first, Claim& wider
   return assigns;
 }
 
+bool Worker::is_certain(const ClaimLost& error) {
+  return std::string_view(error.what()).find("someone else may have") == std::string_view::npos;
+}
+
 // Only bytes that name their writer are sure never to come back, but by an undo.
 bool Worker::is_unchanged(const std::string& draft, const std::string& found) {
   return found == draft && Steps::writer_of(bytes_of(draft)).has_value() &&
@@ -55,7 +59,7 @@ void Worker::work_under_claim(Layout::Fixture fixture) {
   };
   const auto look = [&] {
     std::string bytes;
-    view(viewer_of_drafts(), [&](Recording& txn) { bytes = read(txn); });
+    view([&](Recording& txn) { bytes = read(txn); });
     return bytes;
   };
 
@@ -103,9 +107,9 @@ void Worker::work_under_claim(Layout::Fixture fixture) {
       world_.record(Save{world_.machine, world_.process, fixture.id, value_of(bytes_of(draft)),
                          holding.asked, also_claimed, offered_.value()});
     });
-  } catch (const ClaimLost&) {
+  } catch (const ClaimLost& error) {
     const bool unchanged = drafted_under_claim && is_unchanged(draft, replaced);
-    if (never_lost() || unchanged) complain("was wrongly told of its loss");
+    if (never_lost() || (unchanged && is_certain(error))) complain("was wrongly told of its loss");
     throw;
   }
   if (!widened && is_anothers_edit(replaced)) complain("its save overwrote another's edit");

@@ -33,7 +33,8 @@ bool Worker::step() {
       world_.record(Obstruction{world_.machine, *holder, begin, world_.now()});
     }
   } catch (const ClaimLost& error) {
-    world_.record(Refusal{world_.machine, world_.process, error.object(), begin, world_.now()});
+    world_.record(Refusal{world_.machine, world_.process, error.object(), begin, world_.now(),
+                          is_certain(error)});
   } catch (const OutcomeUnknown& error) {
     if (error.id() != offered_) {
       world_.record(Complaint{fmt::format("process {} was given the id {}, which is not its own",

@@ -44,8 +44,7 @@ class Worker {
   [[nodiscard]] Database& viewer() {
     return reader_ != nullptr && dice_.percent(50) ? *reader_ : database_;
   }
-  // A claim knows of an edit that was undone only if its own connection has been sent it.
-  [[nodiscard]] Database& viewer_of_drafts() { return shape_.undos > 0 ? database_ : viewer(); }
+  [[nodiscard]] static bool is_certain(const ClaimLost& error);
   void act();
   void steps(Recording& txn);
   void view(const Body& body) { view(viewer(), body); }

@@ -10,6 +10,11 @@ namespace {
 
 constexpr std::size_t objects_audited = 6;
 
+bool is_unsure_refusal(const history::Event& event) {
+  const auto* refusal = std::get_if<history::Refusal>(&event);
+  return refusal != nullptr && !refusal->certain;
+}
+
 class TrailAudit {
  public:
   TrailAudit(Database& database, bool may_have_gaps, bool is_trimmed)
@@ -17,6 +22,9 @@ class TrailAudit {
 
   std::vector<std::string> run(const history::History& events) {
     read_all();
+    if (!may_have_gaps_ && !is_trimmed_ && std::ranges::any_of(events, is_unsure_refusal))
+      complaints_.emplace_back(
+          "the trail is whole, but could not tell if a claimed object had changed");
     for (const auto& [commit, objects] : objects_by_commit(events)) compare(commit, objects);
     std::vector<ObjectId> some;
     for (const auto& [commit, entry] : entries_) {

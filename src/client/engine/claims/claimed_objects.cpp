@@ -2,16 +2,13 @@
 
 #include <algorithm>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <boost/container_hash/hash.hpp>
+
+#include "base/steps.hpp"
 
 namespace strake::client {
 namespace {
 
-constexpr ClaimedObjects::Digest no_object{0, 0};
-constexpr ClaimedObjects::Digest unknown_object{0, 1};
 // For each object. A thread that is forgotten has to read again.
 constexpr std::size_t most_readers = 256;
 
@@ -29,42 +26,9 @@ auto entries_on(auto& known, PageId page) {
 
 }  // namespace
 
-void ClaimedObjects::Sightings::add(const Version& seen) {
-  if (seen.digest != newest_.digest) other_ = std::max(other_, std::min(seen.state, newest_.state));
-  if (seen.state >= newest_.state) newest_ = seen;
-}
-
-ClaimedObjects::State ClaimedObjects::Sightings::last_unlike(const Digest& digest) const {
-  return newest_.digest != digest ? newest_.state : other_;
-}
-
-std::optional<ClaimedObjects::Change> ClaimedObjects::Known::change_to(const Version& found) const {
-  if (!expected) return std::nullopt;
-  const State after = std::max(expected->state, sightings.last_unlike(found.digest));
-  if (expected->digest == found.digest && after == expected->state) return std::nullopt;
-  return Change{after, found};
-}
-
-void ClaimedObjects::Reader::note_read(const Version& version, bool told) {
-  if (version.state >= newest.state) newest = version;
+void ClaimedObjects::Reader::note_read(State state, bool told) {
+  newest = std::max(newest, state);
   if (told) merged = newest;
-}
-
-bool ClaimedObjects::Reader::has_merged(const Change& change) const {
-  const auto shows_it = [&](const Version& read) {
-    return read.state > (read.digest == change.found.digest ? change.after : change.found.state);
-  };
-  return merged && shows_it(*merged) && shows_it(newest);
-}
-
-ClaimedObjects::Digest ClaimedObjects::digest_of(const std::optional<Object>& object,
-                                                 std::uint64_t history) {
-  if (!object) return no_object;
-  const std::uint64_t seed =
-      static_cast<std::uint64_t>(object->kind) + (object->kind == Kind::stub ? history : 0);
-  const XXH128_hash_t hash =
-      XXH3_128bits_withSeed(object->bytes.data(), object->bytes.size(), seed);
-  return {hash.low64, hash.high64};
 }
 
 void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects, Thread thread) {
@@ -79,15 +43,15 @@ void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects,
 
 bool ClaimedObjects::knows(ObjectId id) const { return !entries_of(known_, id).empty(); }
 
-void ClaimedObjects::fill(protocol::Key claim, const Reading& reading) {
-  Claim& given = claims_.at(claim);
-  given.stands = true;
+void ClaimedObjects::fill(protocol::Key claim, State state) {
+  const Claim& given = claims_.at(claim);
+  standing_.insert(claim);
   ++now_;
-  for (std::size_t i = 0; i < given.objects.size(); ++i) {
-    Known& known = known_.at({given.objects[i], claim});
-    if (!known.expected) known.expected = {reading.state, reading.digests[i]};
+  for (const ObjectId id : given.objects) {
+    Known& known = known_.at({id, claim});
+    if (!known.expected) known.expected = state;
     known.given = now_;
-    for (auto& [entry, earlier] : entries_of(known_, given.objects[i])) {
+    for (auto& [entry, earlier] : entries_of(known_, id)) {
       if (earlier.told) tell(entry, earlier, given.thread);
     }
   }
@@ -121,7 +85,7 @@ bool ClaimedObjects::any_heir(const Entry& entry, Moment at, Test test) const {
   });
 }
 
-void ClaimedObjects::note_read(ObjectId id, const Version& version, Thread thread) {
+void ClaimedObjects::note_read(ObjectId id, State state, Thread thread) {
   for (auto& [entry, known] : entries_of(known_, id)) {
     // An owner that knows may leave it to another thread to claim again and merge.
     const auto is_deputy = [&, since = known.owner_told](const Entry& heir, const Known& its) {
@@ -129,7 +93,7 @@ void ClaimedObjects::note_read(ObjectId id, const Version& version, Thread threa
     };
     const bool is_owner = thread_of(entry) == thread;
     if (is_owner || any_heir(entry, now_, is_deputy)) {
-      known.owner.note_read(version, known.owner_told != not_yet);
+      known.owner.note_read(state, known.owner_told != not_yet);
     }
     if (is_owner) continue;
     std::vector<Reader>& others = known.others;
@@ -138,24 +102,28 @@ void ClaimedObjects::note_read(ObjectId id, const Version& version, Thread threa
       if (others.size() == most_readers) others.erase(others.begin());
       reader = others.insert(others.end(), {thread});
     }
-    reader->note_read(version, known.told);
+    reader->note_read(state, known.told);
   }
 }
 
-bool ClaimedObjects::note_losses(const IsHeld& is_held) {
-  bool any = false;
-  for (auto& [key, claim] : claims_) {
-    if (is_held(key)) continue;
-    any = true;
-    if (!std::exchange(claim.stands, false)) continue;
-    for (const ObjectId id : claim.objects) {
-      for (auto& [entry, known] : entries_of(known_, id)) {
-        known.told = false;
-        known.owner_told = not_yet;
-      }
+void ClaimedObjects::untell(const Claim& lost) noexcept {
+  ++steps_taken;
+  for (const ObjectId id : lost.objects) {
+    for (auto& [entry, known] : entries_of(known_, id)) {
+      known.told = false;
+      known.owner_told = not_yet;
     }
   }
-  return any;
+}
+
+void ClaimedObjects::note_loss(protocol::Key claim) noexcept {
+  if (standing_.erase(claim) > 0) untell(*find_in(claims_, claim));
+}
+
+void ClaimedObjects::note_loss_of_all() noexcept {
+  if (standing_.empty()) return;
+  for (const protocol::Key claim : standing_) untell(*find_in(claims_, claim));
+  standing_.clear();
 }
 
 void ClaimedObjects::remove(protocol::Key claim, Parting parting,
@@ -163,7 +131,7 @@ void ClaimedObjects::remove(protocol::Key claim, Parting parting,
   Claim* gone = find_in(claims_, claim);
   if (gone == nullptr) return;
   const bool released = parting == Parting::released;
-  gone->stands = false;
+  standing_.erase(claim);
   ++now_;
   for (const ObjectId id : gone->objects) {
     Known* own = find_in(known_, Entry{id, claim});
@@ -238,7 +206,7 @@ void ClaimedObjects::sweep() {
   if (known_.empty()) ended_ = decltype(ended_)();
   std::erase_if(unanswered_, [&](const OwnCommit& commit) {
     return std::ranges::none_of(commit.changes,
-                                [&](const auto& change) { return known_.contains(change.first); });
+                                [&](const Entry& entry) { return known_.contains(entry); });
   });
 }
 
@@ -253,28 +221,10 @@ void ClaimedObjects::for_each_changed(std::span<const Redo> parts, Each each) co
   }
 }
 
-bool ClaimedObjects::has_any_on(PageId page) const { return !entries_on(known_, page).empty(); }
-
-void ClaimedObjects::note_pages(const protocol::Pages& reply, std::uint64_t restores,
-                                std::uint64_t history) {
-  for (const auto* pages : {&reply.pages, &reply.upkeep, &reply.reached, &reply.followed}) {
-    for (const protocol::PageReply& page : *pages) {
-      for (auto& [entry, known] : entries_on(known_, page.page)) {
-        const Serial serial = serial_of(entry.first);
-        if (!page.covers.contains(serial) || page.content.is_lost(serial)) continue;
-        known.sightings.add(
-            {{restores, page.version}, digest_of(page.content.find(serial), history)});
-      }
-    }
-  }
-}
-
-void ClaimedObjects::note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call,
-                                 const Written& written) {
+void ClaimedObjects::note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call) {
   OwnCommit commit{id, now, std::move(call)};
-  for_each_changed(commit.call->parts, [&](const Entry& entry) {
-    commit.changes.emplace_back(entry, digest_of(written(entry.first), id.history));
-  });
+  for_each_changed(commit.call->parts,
+                   [&](const Entry& entry) { commit.changes.push_back(entry); });
   if (!commit.changes.empty()) unanswered_.push_back(std::move(commit));
 }
 
@@ -302,12 +252,11 @@ void ClaimedObjects::settle(const TransactionId& id, const std::optional<Verdict
 }
 
 void ClaimedObjects::apply(const OwnCommit& commit, const std::optional<Verdict>& verdict) {
-  if (verdict && verdict->outcome == Outcome::aborted) return;
-  State state = commit.sent;
-  if (verdict && verdict->commit) state.commit = *verdict->commit;
-  for (const auto& [entry, digest] : commit.changes) {
+  if (!verdict || verdict->outcome == Outcome::aborted) return;
+  const State state{commit.sent.restores, verdict->commit.value_or(commit.sent.commit)};
+  for (const Entry& entry : commit.changes) {
     if (auto* known = find_in(known_, entry)) {
-      known->expected = {state, verdict ? digest : unknown_object};
+      known->expected = std::max(known->expected.value_or(state), state);
     }
   }
 }
@@ -324,11 +273,27 @@ std::vector<ClaimedObjects::Entry> ClaimedObjects::to_check(std::span<const Redo
   return entries;
 }
 
-bool ClaimedObjects::admit(const Entry& entry, const Version& found, const Save& save) {
+CommitNumber ClaimedObjects::unchanged_through(const Entry& entry, std::uint64_t restores) const {
+  const std::optional<State>& expected = known_.at(entry).expected;
+  return expected && expected->restores == restores ? expected->commit : unbounded;
+}
+
+CommitNumber ClaimedObjects::held_from(ObjectId id, const IsHeld& is_held) const {
+  CommitNumber first = unbounded;
+  for (const auto& [entry, known] : entries_of(known_, id)) {
+    if (known.expected && is_held(entry.second)) first = std::min(first, known.expected->commit);
+  }
+  return first;
+}
+
+bool ClaimedObjects::admit(const Entry& entry, State changed, CommitNumber through,
+                           const Save& save) {
   Known& known = known_.at(entry);
-  if (const auto change = known.change_to(found)) {
-    known.change = change;
+  if (known.expected && changed > *known.expected) {
+    known.change = changed;
     if (!has_heir(entry, save.began)) return false;
+  } else if (known.expected) {
+    known.expected->commit = std::max(known.expected->commit, through);  // So as to ask only once.
   }
   if (!known.change || known.owner.has_merged(*known.change)) return true;
   const auto saver = std::ranges::find(known.others, save.thread, &Reader::thread);

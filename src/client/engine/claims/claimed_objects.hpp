@@ -7,15 +7,14 @@
 
 namespace strake::client {
 
-// What each of a connection's claimed objects holds unless someone else has changed it: what it
-// held under the claim, or what this connection has committed since. That outlasts the session, so
-// that a save under a lost claim can be checked. The client's mutex guards it.
+// For each of a connection's claimed objects, a state that has all of others' changes to it, unless
+// the claim has been lost: that of the claim's first read, or of this connection's last commit to
+// it. That outlasts the session, so that a save under a lost claim can be checked. The client's
+// mutex guards it.
 //
-// An object also counts as changed once the connection has been sent other bytes for it, even if it
-// has been changed back: a save may be based on those.
-//
-// A large object's stub changes with each of its chunks, so it stands for them within one
-// history. In another, the object counts as changed.
+// Any later commit to the object is a change by someone else, whatever bytes it left: a draft may
+// have been read anywhere, between a change and its undo. So is a restore, and whatever the server
+// cannot rule out. A large object's stub changes with each of its chunks.
 //
 // The rule: a commit is checked against every lost claim on what it writes, as the claims stood
 // when it began. A claim's *heir* is any later claim of the object that the program has.
@@ -27,21 +26,11 @@ namespace strake::client {
 //    destruction or assignment, leaves the check to its heirs, and it ends with the last of them.
 class ClaimedObjects {
  public:
-  using Digest = std::pair<std::uint64_t, std::uint64_t>;
   // A state of the database, in the order that this connection can meet them.
   struct State {
     std::uint64_t restores = 0;
     CommitNumber commit = 0;
     auto operator<=>(const State&) const = default;
-  };
-  struct Version {
-    State state;
-    Digest digest{};
-  };
-  // What a claim's objects held in one state, in the order of add().
-  struct Reading {
-    State state;
-    std::vector<Digest> digests;
   };
   // Whether the present session has a claim.
   using IsHeld = std::function<bool(protocol::Key)>;
@@ -54,39 +43,33 @@ class ClaimedObjects {
     Thread thread{};
   };
   enum class Parting : std::uint8_t { released, dropped };
-  // What a commit leaves under an id.
-  using Written = std::function<std::optional<Object>(ObjectId)>;
-
-  [[nodiscard]] static Digest digest_of(const std::optional<Object>& object, std::uint64_t history);
 
   [[nodiscard]] bool knows(ObjectId id) const;
   [[nodiscard]] bool empty() const { return known_.empty(); }
   // Call once the claim is granted. From then on it follows this connection's commits.
   void add(protocol::Key claim, std::span<const ObjectId> objects, Thread thread);
-  // Gives what was read after add(). From then on the program has the claim.
-  void fill(protocol::Key claim, const Reading& reading);
+  // The objects were read in that state, after add(). From then on the program has the claim.
+  void fill(protocol::Key claim, State state);
   // The thread has learned that the claim is lost, and so are the dropped ones that it is heir to.
   void note_told(protocol::Key claim, Thread thread) noexcept;
   // The program's thread has been given what the object held in that state.
-  void note_read(ObjectId id, const Version& version, Thread thread);
-  // What was told before an object's latest loss no longer counts. Says whether any claim is lost.
-  bool note_losses(const IsHeld& is_held);
+  void note_read(ObjectId id, State state, Thread thread);
+  // What was told before an object's latest loss no longer counts.
+  void note_loss(protocol::Key claim) noexcept;
+  void note_loss_of_all() noexcept;
+  [[nodiscard]] bool may_have_lost_any() const { return claims_.size() > standing_.size(); }
   // `held_in` is the present session, if that has the claim for all that the client has heard.
   void remove(protocol::Key claim, Parting parting, std::optional<std::uint64_t> held_in) noexcept;
   // That session has answered since, so the claim was never lost, and no commit checks it.
   void note_never_lost(protocol::Key claim) noexcept;
 
-  [[nodiscard]] bool has_any_on(PageId page) const;
-  // Call for every reply to a Fetch, as it came. Whatever it brings may be read, asked for or not.
-  void note_pages(const protocol::Pages& reply, std::uint64_t restores, std::uint64_t history);
   // Call as a commit is about to be sent, in state `now`.
-  void note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call,
-                   const Written& written);
+  void note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call);
   // Call after every message from the server.
   void take_replies();
   // A commit to claimed objects whose session ended before it was answered.
   [[nodiscard]] std::optional<TransactionId> doubt() const;
-  // With no verdict to be had, its objects count as changed by someone else.
+  // With no verdict to be had, it counts as someone else's.
   void settle(const TransactionId& id, const std::optional<Verdict>& verdict);
 
   // Until unpin(), all that is known at this moment is kept up, even of claims that go.
@@ -96,45 +79,31 @@ class ClaimedObjects {
   // out in `session`.
   [[nodiscard]] std::vector<Entry> to_check(std::span<const Redo> parts, Moment began,
                                             std::uint64_t session, const IsHeld& is_held) const;
-  // Whether one of those lets that commit replace what the object holds now.
-  [[nodiscard]] bool admit(const Entry& entry, const Version& found, const Save& save);
+  // These two bound the commits that may be another's change to the object. One that has not been
+  // read, or was read before a restore, is `unbounded`: no commit can alter the verdict on it.
+  [[nodiscard]] CommitNumber unchanged_through(const Entry& entry, std::uint64_t restores) const;
+  [[nodiscard]] CommitNumber held_from(ObjectId id, const IsHeld& is_held) const;
+  // Whether one of those lets that commit replace the object. No commit after `changed` and up to
+  // `through` has changed it.
+  [[nodiscard]] bool admit(const Entry& entry, State changed, CommitNumber through,
+                           const Save& save);
 
  private:
   static constexpr Moment not_yet = ~Moment{0};
+  static constexpr CommitNumber unbounded = ~CommitNumber{0};
 
-  // What the server has sent of an object. Only a save judges it, since until then it may be the
-  // work of an own commit that is unanswered.
-  class Sightings {
-   public:
-    void add(const Version& seen);
-    // The newest state in which it had another digest.
-    [[nodiscard]] State last_unlike(const Digest& digest) const;
-
-   private:
-    Version newest_;
-    State other_;  // The newest in which it had another digest than that.
-  };
-  // By someone else: it came after one state, and a save has found it in another. The object may
-  // have held the same bytes before, but a read of those has not seen this.
-  struct Change {
-    State after;
-    Version found;
-  };
   struct Reader {
-    void note_read(const Version& version, bool told);
-    [[nodiscard]] bool has_merged(const Change& change) const;
+    void note_read(State state, bool told);
+    [[nodiscard]] bool has_merged(State change) const { return merged >= change; }
 
     Thread thread{};
-    Version newest{};                 // That it has read.
-    std::optional<Version> merged{};  // Likewise, as of when the loss was last known.
+    State newest{};                 // In which it has read the object.
+    std::optional<State> merged{};  // Likewise, as of when the loss was last known.
   };
   struct Known {
-    [[nodiscard]] std::optional<Change> change_to(const Version& found) const;
-
-    std::optional<Version> expected;  // Nothing until the object has been read.
-    Sightings sightings;
-    std::optional<Change> change;  // The last.
-    Reader owner;                  // The claim's own thread.
+    std::optional<State> expected;  // Nothing until the object has been read.
+    std::optional<State> change;    // The last by someone else.
+    Reader owner;                   // The claim's own thread.
     std::vector<Reader> others;
     bool told = false;
     // The claim's own thread is the likeliest to hold a draft, so it must have been told itself, or
@@ -151,13 +120,12 @@ class ClaimedObjects {
     std::size_t hash = 0;     // Of those.
     std::size_t entries = 0;  // In `known_`.
     Thread thread{};          // That took it.
-    bool stands = false;      // The program has it, and no loss has been noted.
   };
   struct OwnCommit {
     TransactionId id;
     State sent;
     std::shared_ptr<Call> call;
-    std::vector<std::pair<Entry, Digest>> changes;
+    std::vector<Entry> changes;
   };
 
   template <class Each>
@@ -168,6 +136,7 @@ class ClaimedObjects {
   [[nodiscard]] Thread thread_of(const Entry& entry) const {
     return find_in(claims_, entry.second)->thread;
   }
+  void untell(const Claim& lost) noexcept;
   void tell(const Entry& entry, Known& known, Thread thread) const;
   // Ends the checks of an object that dropped claims have no reason to leave behind.
   void prune(ObjectId id);
@@ -177,6 +146,7 @@ class ClaimedObjects {
   void apply(const OwnCommit& commit, const std::optional<Verdict>& verdict);
 
   HashMap<protocol::Key, Claim> claims_;
+  HashSet<protocol::Key> standing_;  // The program has these, and no loss has been noted.
   std::map<Entry, Known> known_;
   Moment now_ = 0;
   std::multiset<Moment> pins_;

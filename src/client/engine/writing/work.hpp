@@ -43,9 +43,9 @@ class Work {
   void find_prefetched(std::span<const ObjectId> ids, std::span<std::optional<Object>> found);
   [[nodiscard]] std::optional<Object> find_for_update(ObjectId id);
   // Call as the program is given the object's bytes, or some of them.
-  void note_read(ObjectId id, const Object& stored) {
+  void note_read(ObjectId id) {
     if (client_.has_lost_claims_.load(std::memory_order_relaxed)) [[unlikely]] {
-      note_read_after_loss(id, stored);
+      note_read_after_loss(id);
     }
   }
   // For hints: in an update it takes no lock, and may give an old version.
@@ -234,7 +234,7 @@ class Work {
   // Reads the ids that it presumed free and has not written. The server checks those that it has.
   void lock_presumed_ids();
   void take_serials(Lock& lock, PageId page) STRAKE_REQUIRES(client_mutex);
-  void note_read_after_loss(ObjectId id, Object stored);
+  void note_read_after_loss(ObjectId id);
   // Throws ClaimLost if the commit would overwrite another's change to an object of a lost claim.
   void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began)
       STRAKE_REQUIRES(client_mutex);

@@ -5,7 +5,6 @@
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
-#include "base/probe.hpp"
 #include "engine/writing/work.hpp"
 
 namespace strake::client {
@@ -87,59 +86,11 @@ void Work::learn_habits(const Call& commit) {
   }
 }
 
-void Work::note_read_after_loss(ObjectId id, Object stored) {
-  const Lock lock = participant_.lock();
-  if (!client_.claimed_.knows(id) || writes_.find(id) != nullptr) return;
-  if (participant_.footprint().failure || participant_.current() == nullptr) return;
-  client_.claimed_.note_read(
-      id, {participant_.state(), ClaimedObjects::digest_of(stored, participant_.history())},
-      client_.link_->thread());
-}
-
-// The transaction locks what it compares, so nobody can change that before it commits.
-void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
-                             ClaimedObjects::Moment began) {
-  ClaimedObjects& claimed = client_.claimed_;
-  const auto entries = claimed.to_check(parts, began, client_.counters_.sessions,
-                                        std::bind_front(&Client::has_claim, &client_));
-  if (!entries.empty()) client_.settle_claimed(lock);
-  for (const ClaimedObjects::Entry& entry : entries) {
-    const ObjectId id = entry.first;
-    lock.unlock();
-    const std::optional<Object> object = reader_.find(id);
-    const auto found = ClaimedObjects::digest_of(object, id_.history);
-    lock.lock();
-    participant_.raise_failure();
-    // Clearing a damaged page covers objects that have already gone, and does not change those.
-    const WriteSet::Write* write = writes_.find(id);
-    const bool stays_absent = !object && (write == nullptr || !write->kind);
-    const auto admits = [&](const ClaimedObjects::Entry& one) {
-      client_mutex.assume_held();
-      return claimed.admit(one, {participant_.state(), found}, {began, client_.link_->thread()});
-    };
-    if (stays_absent || admits(entry)) continue;
-    for (const ClaimedObjects::Entry& other : entries) {
-      if (other.first == id && !admits(other)) client_.tell_of_loss(other.second);
-    }
-    probe<"save under a lost claim refused">();
-    throw ClaimLost(fmt::format("the claim on object {} was lost, and someone else has changed it; "
-                                "claim it again, read it on the thread that saves, merge "
-                                "their change, and save under the new claim",
-                                fmt::underlying(id)),
-                    id);
-  }
-}
-
 // Says whether the commit was answered. Whatever else happens here, it may have been sent.
 bool Work::send_commit(Lock& lock, protocol::Commit request,
                        const std::shared_ptr<Call>& call) noexcept {
   client_.contain([&]() STRAKE_REQUIRES(client_mutex) {
-    if (!client_.claimed_.empty()) {
-      client_.claimed_.note_commit(id_, participant_.state(), call, [&](ObjectId id) {
-        const WriteSet::Write* write = writes_.find(id);
-        return write != nullptr ? write->object() : std::nullopt;
-      });
-    }
+    if (!client_.claimed_.empty()) client_.claimed_.note_commit(id_, participant_.state(), call);
     client_.ask(std::move(request), call, &participant_.footprint());
     learn_habits(*call);
     foresee(lock, *call);
