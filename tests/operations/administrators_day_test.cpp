@@ -109,6 +109,13 @@ TEST_F(AdministratorsDay, ErrorsAndTheStatusNameFiles) {
   EXPECT_EQ(status().at("claims").at(0).at("in"), "the file \"parts\"");
 }
 
+TEST_F(AdministratorsDay, AnExpiryWithALeadingZeroIsDecimal) {
+  ASSERT_THAT(ask({"revision", "create", "plain", "--expires-after", "29d"}), succeeds());
+  ASSERT_THAT(ask({"revision", "create", "padded", "--expires-after", "030d"}), succeeds());
+  const json rows = json::parse(ask({"revision", "list", "--json"}).out);
+  EXPECT_LT(rows.at(0).at("expires"), rows.at(1).at("expires"));
+}
+
 TEST_F(AdministratorsDay, ARevisionsExpiryIsListedAndIsRestored) {
   EXPECT_THAT(ask({"revision", "create", "soon", "--expires-after", "7"}), fails(misuse, "unit"));
   EXPECT_THAT(ask({"revision", "create", "soon", "--expires-after", "7d"}), succeeds());

@@ -513,6 +513,7 @@ void add_revision_commands(CLI::App& app, Arguments& args) {
                   "Have the server drop it after this long, such as 90m, 12h or 7d")
       ->option_text("TIME")
       ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED))
+      ->transform(in_decimal())
       ->check(CLI::Range(std::uint64_t{1}, std::uint64_t{UINT32_MAX}));
   creating.callback([&] { create_revision(args.target, args.name, args.expires_after_seconds); });
 
