@@ -25,20 +25,29 @@ class RestoredAccounts : public Archive {
   }
 };
 
-TEST_F(RestoredAccounts, AreThoseOfTheCommitWithTheChangesBeforeTheNext) {
+TEST_F(RestoredAccounts, AreThoseOfTheCommitWithoutTheChangesBeforeTheNext) {
   const std::string leaver = server.add_user("leaver", "read-write");
   back_up_again();
   const std::string joiner = server.add_user("joiner", "read-write");
   const CommitNumber wanted = write("wanted");
   revoke_account("leaver");
-  const std::string just_after = server.add_user("just-after", "read-write");
+  const std::string just_after = server.add_user("just-after", "administrator");
   write("later");
   const std::string late = server.add_user("late", "read-write");
+  EXPECT_EQ(restore_to(wanted).err,
+            "strake: these later changes are kept: leaver was revoked\n"
+            "strake: these later changes are undone: just-after was added, late was added\n");
   replace_database({"restore", "--archive", archive, "--until", std::to_string(wanted), backup});
-  for (const std::string& url : {leaver, late})
+  for (const std::string& url : {leaver, just_after, late})
     EXPECT_THAT(run_at(url, {"status"}), fails(denied, "revoked"));
-  for (const std::string& url : {joiner, just_after})
-    EXPECT_THAT(run_at(url, {"status"}), succeeds());
+  EXPECT_THAT(run_at(joiner, {"status"}), succeeds());
+}
+
+TEST_F(RestoredAccounts, AreNamedIfTheBackupHasThemAndItsCommitDoesNot) {
+  const CommitNumber wanted = write("wanted");
+  add_account("intruder");
+  back_up_again();
+  EXPECT_THAT(restore_to(wanted), warns("the backup has them: the account intruder is added\n"));
 }
 
 TEST_F(RestoredAccounts, LackOneThatWasAddedAfterTheTime) {
@@ -91,16 +100,16 @@ TEST_F(RestoredAccounts, HaveChangesMadeWhileTheServerWasStopped) {
   revoke_account("leaver");
   add_account("joiner");
   rekey();
-  for (const Command& options : {Command{}, Command{"--until", std::to_string(last)}}) {
-    EXPECT_THAT(restore(options), is_silent());
-    EXPECT_EQ(accounts_in(target), "admin joiner");
+  EXPECT_THAT(restore(), is_silent());
+  EXPECT_EQ(accounts_in(target), "admin joiner");
+  EXPECT_TRUE(has_the_present_key());
+  for (const CommitNumber commit : {earlier, last}) {
+    EXPECT_EQ(restore_to(commit).err,
+              "strake: these later changes are kept: leaver was revoked, the keys were replaced\n"
+              "strake: these later changes are undone: joiner was added\n");
+    EXPECT_EQ(accounts_in(target), "admin");
     EXPECT_TRUE(has_the_present_key());
   }
-  EXPECT_EQ(restore_to(earlier).err,
-            "strake: these later changes are kept: leaver was revoked, the keys were replaced\n"
-            "strake: these later changes are undone: joiner was added\n");
-  EXPECT_EQ(accounts_in(target), "admin");
-  EXPECT_TRUE(has_the_present_key());
 }
 
 TEST_F(RestoredAccounts, AcceptNoUrlFromBeforeALaterRekey) {
@@ -205,6 +214,33 @@ TEST_F(DamagedAfterTheCommit, ACopyThatLacksOnlyTheRevocationIsNotWhole) {
   EXPECT_THAT(restore(), fails(corrupt, "lacks a change to the accounts"));
   for (const CommitNumber commit : {good, last})
     EXPECT_THAT(restore_to(commit), warns("cannot know"));
+}
+
+TEST_F(RestoredAccounts, LeaveAGapInTheTrailWhereTheArchiveSkippedTheirChanges) {
+  add_account("leaver");
+  const Directory folder(history_folder());
+  const std::uint64_t history = std::stoull(folder.path().filename(), nullptr, 16);
+  server.stop();
+  // As the archive's writer does after a skip.
+  Accounts accounts = Folder(server.folder()).accounts();
+  accounts.by_name.erase("leaver");
+  ++accounts.revision;
+  const CommitNumber last = archived_files(folder).back();
+  ArchiveFileReader reader(folder, history, last);
+  while (reader.next()) {
+  }
+  RecordWriter file(folder, archive_file_name(last), archive_kind, reader.records().end());
+  file.add(StoredRecord{history, as_record(accounts)});
+  file.force();
+
+  fs::remove_all(server.folder());
+  ASSERT_THAT(run_strake({"restore", backup, server.folder(), "--archive", archive}), succeeds());
+  EXPECT_EQ(accounts_in(server.folder()), "admin");
+  server.start();
+  const auto list_all = [&] {
+    for (TrailPage page{.more = true}; page.more;) page = db.commits(page.next);
+  };
+  EXPECT_THAT(list_all, testing::ThrowsMessage<TrailGap>(HasSubstr("the trail lacks")));
 }
 
 TEST_F(DamagedAfterTheCommit, AServerWritesTheRevocationAgain) {

@@ -198,6 +198,62 @@ TEST_F(Takeover, ThatRelease04UndidBarsTheLaterFolderThoughItsNumberIsHigher) {
   expect_refusal(later, halted, earlier_archive.filename());
 }
 
+TEST_F(Takeover, ThatRelease04MadeAfterAnUpgradeEndsTheUpgradedFoldersTenure) {
+  server.stop();
+  const fs::path tenure = records().at(0);
+  const std::string bytes = read_file(tenure);
+  const std::string history = go_on_anew();
+  record_as_release_0_4(earlier_archive.filename(), history);
+  write_file(tenure, bytes);
+
+  EXPECT_THAT(restore(), ends_short(history));
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(server, halted, "went on as history " + history));
+  ASSERT_NO_THROW(serve_later());
+  EXPECT_FALSE(exists(tenure));
+  later.stop();
+  ASSERT_THAT(keep_the_earlier(), succeeds());
+  server.start();
+  EXPECT_TRUE(healthy());
+  server.restart();
+  EXPECT_TRUE(healthy());
+}
+
+TEST_F(Takeover, ThatRelease04UndidLeavesTheLaterHistorysBackupShort) {
+  server.stop();
+  const std::string history = go_on_anew();
+  record_as_release_0_4(history, earlier_archive.filename());
+  // With its number, and while the archive cannot refuse it.
+  const fs::path away = scratch.path() / "away";
+  fs::rename(archive, away);
+  fs::remove_all(backup);
+  later.start_unchecked();
+  ASSERT_THAT(run_at(run_strake({"url", later.folder()}).out, {"backup", backup}), succeeds());
+  later.stop();
+  fs::remove_all(archive);
+  fs::rename(away, archive);
+  move_to_another_machine();
+
+  server.start();
+  ASSERT_TRUE(healthy());
+  ASSERT_THAT(revoke(server.folder(), "ann"), is_silent());
+  ASSERT_THAT(run_at(server.url(), {"put", "note"}, "the original goes on"), succeeds());
+  server.stop();
+  move_to_another_machine();
+  EXPECT_THAT(restore(), ends_short(earlier_archive.filename()));
+  EXPECT_EQ(accounts_in(target), "admin");
+}
+
+TEST_F(Takeover, ThatRelease04RecordedIsUndoneByOneAdoptionOnTheSameMachine) {
+  server.stop();
+  const std::string history = go_on_anew();
+  record_as_release_0_4(earlier_archive.filename(), history);
+  serve_later();  // The upgrade.
+  later.stop();
+  ASSERT_THAT(keep_the_earlier(), succeeds());
+  ASSERT_NO_THROW(server.start());
+  EXPECT_TRUE(healthy());
+}
+
 TEST_F(Takeover, IsNotMadeByADiscardedFolderThatRelease03Dissolved) {
   server.stop();
   go_on_anew();
@@ -258,6 +314,40 @@ TEST_F(Takeover, LA1IsRefusedWhileTheServerCannotWriteItsArchive) {
   server.start();
   ASSERT_TRUE(reports("is stuck"));
   expect_refusal(later, copied_folder, "is running");
+}
+
+TEST_F(Takeover, IsRefusedToARestoreThatItsSourceHasCommittedPast) {
+  restore_later();
+  ASSERT_THAT(run_at(server.url(), {"put", "note"}, "after the restore"), succeeds());
+  server.stop();
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(later, halted, "since the restore"));
+  server.start();
+  EXPECT_TRUE(healthy());
+  server.stop();
+  ASSERT_THAT(run_strake({"adopt", later.folder(), "--new-history"}), succeeds());
+  EXPECT_NO_THROW(serve_later());
+}
+
+TEST_F(Takeover, IsRefusedToARestoreThatLacksALaterRevocationThoughItStoppedEarly) {
+  const std::string commit = status().at("commit").dump();
+  ASSERT_THAT(run_at(server.url(), {"put", "note"}, "a mistake"), succeeds());
+  server.stop();
+  ASSERT_THAT(
+      run_strake({"restore", backup, later.folder(), "--archive", archive, "--until", commit}),
+      succeeds());
+  ASSERT_THAT(revoke(server.folder(), "ann"), is_silent());
+  expect_refusal(later, halted, "a change to the accounts");
+}
+
+TEST_F(Takeover, WithNoArchiveIsRefusedByTheMachineThatServedTheSourceSince) {
+  server.stop();
+  move_to_another_machine();
+  server.start();
+  back_up_again();
+  ASSERT_THAT(run_strake({"restore", backup, later.folder()}), succeeds());
+  ASSERT_THAT(run_at(server.url(), {"put", "note"}, "after the restore"), succeeds());
+  server.stop();
+  expect_refusal(later, halted, "since this folder was restored");
 }
 
 TEST_F(Takeover, MF1IsNotUndoneByAdoptingTheLaterDataInTheEarlierFolder) {

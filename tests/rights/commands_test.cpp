@@ -18,6 +18,13 @@ TEST_F(GrantCommands, GrantsAreListedByName) {
   EXPECT_THAT(server.log(), HasSubstr("sub is granted write on the index \"deck\""));
 }
 
+TEST_F(GrantCommands, TheTrailHasEvenTheFirstChangeToTheAccounts) {
+  const auto listing = [&] { return ask({"commits"}); };
+  EXPECT_THAT(listing(), prints(HasSubstr("the account sub is added")));
+  server.restart();
+  EXPECT_THAT(listing(), prints(HasSubstr("the account sub is added")));
+}
+
 TEST_F(GrantCommands, AGroupsMembersHaveItsRights) {
   Database bob = Database::connect(server.add_user("bob", "limited"));
   const auto saving = [&] { write(bob, secret.parts[1], "bob's"); };

@@ -161,8 +161,6 @@ bool began_after(const Directory& archive, std::uint64_t history, const Pedigree
   return false;  // The folder needs none of it.
 }
 
-Lineage stand_in_for(std::uint64_t history) { return {Lineage().successor(history).generation}; }
-
 bool is_numbered(const Lineage& lineage) { return lineage.replaced_below == lineage.generation; }
 
 }  // namespace
@@ -185,6 +183,31 @@ std::uint64_t noted_generation(const Directory& folder) {
   } catch (const Error&) {
     return 0;
   }
+}
+
+Lineage stand_in_for(std::uint64_t history) { return {Lineage().successor(history).generation}; }
+
+// A replaced history gets a tenure only by listing its successor. So one that does not is older
+// than the record, and so is any that replaced it and knows nothing of that successor either.
+std::vector<Tenure> take_ended(const Directory& archive, std::vector<Tenure>& tenures) {
+  if (tenures.empty()) return {};
+  const Replacements records = all_records(archive, /*own=*/0);
+  const auto has_ended = [&, all = tenures](const Tenure& tenure) {
+    return std::ranges::any_of(all, [&](const Tenure& replaced) {
+      const auto successor = successor_of(records, replaced.history);
+      const auto precedes = [&](const Tenure& it) {
+        const bool lost_its_list = it.lineage.replaced.empty() && !is_numbered(it.lineage);
+        return it.history != *successor && !lost_its_list &&
+               !it.lineage.replaces(stand_in_for(*successor).generation);
+      };
+      return successor && precedes(replaced) && precedes(tenure) &&
+             tenure.lineage.continues(replaced.lineage.generation);
+    });
+  };
+  std::vector<Tenure> ended;
+  std::ranges::copy_if(tenures, std::back_inserter(ended), has_ended);
+  std::erase_if(tenures, has_ended);
+  return ended;
 }
 
 std::vector<Tenure> tenures_against(const Directory& archive, const Tenures& tenures,

@@ -12,6 +12,13 @@ namespace strake::earlier_takeovers {
 // Zero also if it is damaged.
 [[nodiscard]] std::uint64_t noted_generation(const Directory& folder);
 
+// The generation that a history stands for.
+[[nodiscard]] Lineage stand_in_for(std::uint64_t history);
+
+// Takes out of `tenures`, and gives, those that release 0.4 ended when the database went back to
+// it.
+[[nodiscard]] std::vector<Tenure> take_ended(const Directory& archive,
+                                             std::vector<Tenure>& tenures);
 // The tenures that a folder with none of its own must answer to, besides those that are there.
 [[nodiscard]] std::vector<Tenure> tenures_against(const Directory& archive, const Tenures& tenures,
                                                   const Pedigree& own);

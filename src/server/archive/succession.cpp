@@ -41,9 +41,11 @@ std::set<std::uint64_t> rivals_of(const Directory& archive, const Tenures& tenur
       rivals.insert(holder.history);
     }
   }
+  for (const Tenure& ended : tenures.ended()) rivals.insert(ended.history);
   if (!tenures.all().empty()) return rivals;
   const std::vector<std::uint64_t> earlier = earlier_takeovers::live_histories(archive, own);
-  return {earlier.begin(), earlier.end()};
+  rivals.insert(earlier.begin(), earlier.end());
+  return rivals;
 }
 
 [[noreturn]] void report_attended(const Directory& archive, std::uint64_t history) {

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <strake/text.hpp>
 
+#include "archive/earlier_takeovers.hpp"
 #include "files/private_file.hpp"
 #include "store/accounts.hpp"
 #include "store/disk/frame.hpp"
@@ -60,6 +61,10 @@ Tenures::Tenures(const Directory& archive, std::uint64_t history, std::string_vi
     if (name.database != database_) continue;
     all_.push_back({name.history, lineage_in_tenure(archive, name)});
   }
+  ended_ = earlier_takeovers::take_ended(archive, all_);
+  // A later one may show that it has ended only by the one that it replaces.
+  std::ranges::sort(ended_, std::greater(),
+                    [](const Tenure& it) { return it.lineage.replaced.size(); });
 }
 
 std::vector<Tenure> Tenures::holders() const {
@@ -104,6 +109,10 @@ bool Tenures::went_back_from(std::uint64_t history) const {
 
 void Tenures::write(const Tenure& tenure) const {
   if (!database_) throw DiskError("the database's accounts have yet to be read");
+  for (const Tenure& old : ended_) {
+    if (archive_.remove(TenureName{*database_, old.history, old.lineage.generation}.text()))
+      archive_.force();
+  }
   const Generation generation = tenure.lineage.generation;
   const PrivateFile file(archive_, TenureName{*database_, tenure.history, generation}.text(),
                          O_WRONLY | O_CREAT);

@@ -23,6 +23,8 @@ class Tenures {
   Tenures(const Directory& archive, std::uint64_t history, std::string_view origin);
 
   [[nodiscard]] const std::vector<Tenure>& all() const { return all_; }
+  // Those that an earlier release has ended. They count for nothing, and go with the next write().
+  [[nodiscard]] const std::vector<Tenure>& ended() const { return ended_; }
   // Those that no other replaces. There is one, unless takeovers have crossed or lists are missing.
   [[nodiscard]] std::vector<Tenure> holders() const;
   [[nodiscard]] std::optional<Tenure> find(std::uint64_t history, Generation generation) const;
@@ -41,6 +43,7 @@ class Tenures {
   Directory archive_;
   std::optional<std::uint64_t> database_;  // A digest of its origin.
   std::vector<Tenure> all_;
+  std::vector<Tenure> ended_;
 };
 
 }  // namespace strake

@@ -29,6 +29,19 @@ std::optional<ArchiveEnd> readable_end(const Directory& folder) {
   return std::nullopt;
 }
 
+Position position_of(std::uint64_t history, const ArchiveEnd& end) {
+  return {
+      .history = history, .commit = end.through.number, .accounts_revision = end.accounts.revision};
+}
+
+std::optional<Position> archived_position(const Directory& archive, std::uint64_t history) try {
+  const auto folder = archive.find_child(history_folder_name(history));
+  const auto end = folder ? readable_end(*folder) : std::nullopt;
+  return end ? std::optional(position_of(history, *end)) : std::nullopt;
+} catch (const DiskError&) {
+  return std::nullopt;
+}
+
 Readable last_readable(const Directory& folder, std::uint64_t history,
                        std::span<const CommitNumber> files) {
   Readable found;

@@ -18,6 +18,11 @@ class ForeignArchive : public Error {
 // Nothing if it is missing, blank or cannot be read.
 [[nodiscard]] std::optional<ArchiveEnd> readable_end(const Directory& folder);
 
+[[nodiscard]] Position position_of(std::uint64_t history, const ArchiveEnd& end);
+// How far a history's folder records that it has gone, if its end can be read.
+[[nodiscard]] std::optional<Position> archived_position(const Directory& archive,
+                                                        std::uint64_t history);
+
 // How far some files go, for all that can be read of them.
 struct Readable {
   std::optional<CommitId> last;

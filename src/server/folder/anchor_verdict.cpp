@@ -6,6 +6,7 @@
 #include "folder/errors.hpp"
 #include "folder/lineage_file.hpp"
 #include "folder/member_file.hpp"
+#include "folder/restore_note.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/state/root.hpp"
 
@@ -28,14 +29,21 @@ std::string what_was_served(const CopyState& copy, const Evidence& seen, Currenc
 
 }  // namespace
 
-std::vector<Anchor> witnesses_among(const Anchors& anchors, const Folder& folder,
-                                    const CopyState& copy, const net::Address& address) {
-  std::vector<Anchor> found = anchors.at(address);
-  if (MemberFile::is_in(folder.directory())) return found;
-  std::ranges::copy_if(anchors.all(), std::back_inserter(found), [&](const Anchor& anchor) {
-    return judge_copy(copy, anchor.evidence) == Currency::behind;
-  });
-  return found;
+std::optional<AnchorObjection> objection_at(const net::Address& address, const Anchors& anchors,
+                                            const Folder& folder, const CopyState& copy) {
+  std::vector<Anchor> witnesses = anchors.at(address);
+  if (MemberFile::is_in(folder.directory())) return objection_to(copy, witnesses);
+  const auto restore = RestoreNote::read(folder.directory(), copy.history, copy.commit);
+  for (const Anchor& anchor : anchors.all()) {
+    if (restore && has_gone_on(restore->in_anchors, anchor.evidence.position)) {
+      return AnchorObjection{
+          fmt::format("at {} this machine has taken changes since this folder was restored",
+                      anchor.place()),
+          /*lacks_changes=*/true, anchor.file};
+    }
+    if (judge_copy(copy, anchor.evidence) == Currency::behind) witnesses.push_back(anchor);
+  }
+  return objection_to(copy, witnesses);
 }
 
 std::optional<AnchorObjection> objection_to(const CopyState& copy,
@@ -64,7 +72,7 @@ std::optional<AnchorObjection> objection_to(const Folder& folder,
   PosixDisk disk(folder.directory(), PosixDisk::Access::peek);
   const std::uint64_t history = storage::read_root(disk).identity.history;
   const CopyState copy = copy_state(folder.directory(), history, outline_of_log(disk));
-  return objection_to(copy, witnesses_among(anchors, folder, copy, *address));
+  return objection_at(*address, anchors, folder, copy);
 }
 
 void refuse_old_folder(const Directory& database, const AnchorObjection& objection) {

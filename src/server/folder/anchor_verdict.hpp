@@ -11,11 +11,12 @@ struct AnchorObjection {
   std::filesystem::path anchor;
 };
 
-// Those that judge a start at this address. A single server also answers to those
-// of other addresses that it is behind. Members of one machine are rightly behind each other.
-[[nodiscard]] std::vector<Anchor> witnesses_among(const Anchors& anchors, const Folder& folder,
-                                                  const CopyState& copy,
-                                                  const net::Address& address);
+// For a start at this address. A single server also answers to the anchors of other addresses that
+// it is behind. Members of one machine are rightly behind each other.
+[[nodiscard]] std::optional<AnchorObjection> objection_at(const net::Address& address,
+                                                          const Anchors& anchors,
+                                                          const Folder& folder,
+                                                          const CopyState& copy);
 // Nothing if the copy is current for all of them.
 [[nodiscard]] std::optional<AnchorObjection> objection_to(const CopyState& copy,
                                                           const std::vector<Anchor>& anchors);

@@ -15,6 +15,7 @@
 #include "folder/inherited_accounts.hpp"
 #include "folder/kinds.hpp"
 #include "folder/member_file.hpp"
+#include "folder/restore_note.hpp"
 #include "folder/takeover.hpp"
 #include "net/crypto.hpp"
 #include "net/tls.hpp"
@@ -132,7 +133,7 @@ void Folder::complete(const Directory& folder, const Keys& keys) {
 
 std::vector<std::string> Folder::completing_files() {
   std::vector<std::string> names;
-  for (const char* name : {lineage_file, address_file, keys_file}) {
+  for (const char* name : {RestoreNote::file_name, lineage_file, address_file, keys_file}) {
     names.insert(names.end(), {name, draft_of(name)});
   }
   return names;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <strake/text.hpp>
 
+#include "archive/earlier_takeovers.hpp"
 #include "folder/anchor.hpp"
 #include "folder/generation.hpp"
 #include "folder/member_file.hpp"
@@ -128,6 +129,11 @@ Lineage renew_lineage(const Directory& database, std::string_view origin,
   known.push_back(stored ? stored->newest : lineage_implied_by(numbered_generation(database)));
   if (auto clusters = clusters_lineage(database, stored)) known.push_back(*std::move(clusters));
   for (Anchor& anchor : Anchors(origin, database).all()) {
+    // An archive may know a history that an earlier release began by that alone.
+    const Generation seen = anchor.evidence.lineage.generation;
+    if (seen != 0 && anchor.evidence.lineage == Lineage::numbered(seen)) {
+      known.push_back(earlier_takeovers::stand_in_for(anchor.evidence.position.history));
+    }
     known.push_back(std::move(anchor.evidence.lineage));
   }
   Lineage next = draw_successor(known);

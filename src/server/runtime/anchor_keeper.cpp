@@ -55,7 +55,7 @@ std::optional<AnchorObjection> AnchorKeeper::judge(std::uint64_t history, const 
   const Anchors anchors(log.accounts ? log.accounts->server.origin : folder_.origin(),
                         folder_.directory());
   const CopyState copy = copy_state(folder_.directory(), history, log);
-  auto objection = objection_to(copy, witnesses_among(anchors, folder_, copy, address_));
+  auto objection = objection_at(address_, anchors, folder_, copy);
   if (objection) was_refused_ = true;
   return objection;
 }

@@ -256,6 +256,32 @@ std::vector<ArchiveRecord> ArchiveReader::last_accounts(std::vector<std::string>
   return found;
 }
 
+void ArchiveReader::read_accounts(const std::function<void(const AccountRecord&)>& each,
+                                  std::vector<std::string>& doubts) const {
+  const auto first_revision = [&](CommitNumber file) {
+    std::optional<std::uint64_t> revision;
+    std::vector<std::string> ignored;
+    const auto note = [&](const ArchiveRecord& record) {
+      const auto* whole = std::get_if<AccountRecord>(&record);
+      if (whole != nullptr && replaces_all(*whole)) revision = whole->revision;
+      return false;
+    };
+    salvage_accounts(file, note, ignored);
+    return revision;
+  };
+  const auto visit = [&](const ArchiveRecord& record) {
+    if (const auto* change = std::get_if<AccountRecord>(&record)) each(*change);
+    return true;
+  };
+  std::optional<std::uint64_t> next = files_.empty() ? std::nullopt : first_revision(files_[0]);
+  for (std::size_t i = 0; i < files_.size(); ++i) {
+    const auto own =
+        std::exchange(next, i + 1 < files_.size() ? first_revision(files_[i + 1]) : std::nullopt);
+    // A file has no change if the next begins with the same set.
+    if (!own || own != next) salvage_accounts(files_[i], visit, doubts);
+  }
+}
+
 void ArchiveReader::salvage_accounts(CommitNumber file, const Visit& visit,
                                      std::vector<std::string>& doubts) const {
   std::optional<RecordReader> records;

@@ -43,6 +43,11 @@ class ArchiveReader {
   // others.
   [[nodiscard]] std::vector<ArchiveRecord> last_accounts(std::vector<std::string>& doubts) const;
 
+  // Gives every change to the accounts that can be read, and whole sets between, in order. Adds to
+  // `doubts` why there may be others.
+  void read_accounts(const std::function<void(const AccountRecord&)>& each,
+                     std::vector<std::string>& doubts) const;
+
   // The commands of release 0.2 wrote their changes to a file of its own, and not to the log.
   [[nodiscard]] std::optional<protocol::Credentials> released_accounts() const;
   [[nodiscard]] std::string released_accounts_path() const;

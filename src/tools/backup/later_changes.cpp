@@ -24,10 +24,9 @@ bool are_related(const Accounts& one, const Accounts& other) {
          std::ranges::any_of(digests_in(one), [&](auto digest) { return others.contains(digest); });
 }
 
-// Then it is later than the backup, whatever the clocks say.
-bool was_restored_past(const Accounts& accounts, const protocol::Inventory& backup) {
+bool was_restored_past(const Accounts& accounts, std::uint64_t history, CommitNumber commit) {
   return std::ranges::any_of(accounts.server.sources, [&](const RestoreSource& source) {
-    return source.history == backup.history && source.commit >= backup.commit;
+    return source.history == history && source.commit >= commit;
   });
 }
 
@@ -48,7 +47,10 @@ bool has_only_an_adoption(const ArchiveReader& other, const ArchiveReader& sourc
 // How many generations the history has replaced, if it has a tenure that the backup does not list.
 std::optional<std::size_t> depth_past(const Manifest& backup, std::uint64_t history,
                                       const Tenures& tenures) {
-  const Lineage backed_up = exporter_of(backup.inventory.credentials.value()).lineage;
+  Lineage backed_up = exporter_of(backup.inventory.credentials.value()).lineage;
+  // Any tenure is later than a history that has none, though release 0.4 may have given it a lower
+  // number when it went back.
+  if (!tenures.has(backup.inventory.history)) backed_up.replaced_below = 0;
   std::optional<std::size_t> depth;
   for (const Tenure& tenure : tenures.all()) {
     if (tenure.history != history || backed_up.replaces(tenure.lineage.generation)) continue;
@@ -138,9 +140,10 @@ std::vector<Extent> readable_extents(const Directory& folder, std::uint64_t hist
 
 LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveReader& own,
                            const Manifest& backup, const AccountReplay& restored,
-                           std::vector<std::string> doubts)
+                           CommitNumber commit, std::vector<std::string> doubts)
     : archive_(archive),
       backup_(backup),
+      commit_(commit),
       accounts_(restored.accounts().value()),
       known_(digests_in(accounts_)),
       doubts_(std::move(doubts)) {
@@ -252,7 +255,10 @@ std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& oth
   const auto newest = newest_accounts(other, {}, doubts);
   const std::string name = history_folder_name(other.history());
   const bool given_up = was_given_up(Directory(archive_), tenures, other, newest, own);
-  const bool follows = has_tenure || (newest && was_restored_past(*newest, backup_.inventory));
+  // Then it is later than the backup, whatever the clocks say.
+  const bool follows =
+      has_tenure ||
+      (newest && was_restored_past(*newest, backup_.inventory.history, backup_.inventory.commit));
   bool went_on = false;
   try {
     went_on = note_commits(other, own, follows, given_up);
@@ -270,7 +276,18 @@ std::optional<LaterChanges::Span> LaterChanges::look_at(const ArchiveReader& oth
     doubts_.push_back(fmt::format("history {} went on {}", name, *how));
     lacks_commits_ = true;
   }
-  return Span{first.value_or(*newest), *newest, " in history " + name, given_up, depth.value_or(0)};
+  Span span{first.value_or(*newest), *newest, " in history " + name, given_up, depth.value_or(0)};
+  if (!began_past_restored_state(span.first)) {
+    span.untouched = untouched_by(other, newest->grants, accounts_.grants, doubts_);
+  }
+  return span;
+}
+
+// Then whatever its first accounts lack was taken away, even if no archive shows that.
+bool LaterChanges::began_past_restored_state(const Accounts& first) const {
+  const bool was_adopted = first.server.sources == accounts_.server.sources;
+  if (was_adopted) return first.after > commit_;
+  return was_restored_past(first, backup_.inventory.history, commit_ + 1);
 }
 
 // No salt or key comes back, so its two ends tell.
@@ -288,6 +305,10 @@ void LaterChanges::note_given_up(const Span& span) {
     if (!ended.contains(digest_of(account.salt))) continue;
     undone_.push_back(fmt::format("{} was revoked{}", name, span.where));
   }
+  Grants left = accounts_.grants;
+  for (const Ungrant& ungrant : keep_ungrants(left, span.newest.grants, span.untouched)) {
+    undone_.push_back(ungrant.line + span.where);
+  }
   if (ended.contains(digest_of(accounts_.server.tls))) {
     undone_.push_back(fmt::format("the keys were replaced{}", span.where));
   }
@@ -301,10 +322,16 @@ void LaterChanges::keep_revocations(const Span& span) {
     note_ended(accounts_.server, account.salt);
     accounts_.grants.forget(name);
     kept_.push_back(fmt::format("{} was revoked{}", name, span.where));
+    kept_changes_.emplace_back(AccountRevoked{name});
     return true;
   });
-  for (const std::string& line : keep_ungrants(accounts_, span.newest))
+  for (const auto& [line, change] :
+       keep_ungrants(accounts_.grants, span.newest.grants, span.untouched)) {
     kept_.push_back(line + span.where);
+    if (!change) continue;
+    kept_changes_.emplace_back(
+        NotedGrantChange{*change, {.label = "strake restore", .event = line}});
+  }
   if (!ended.contains(digest_of(accounts_.server.tls))) return;
 
   note_ended(accounts_.server, std::exchange(accounts_.server.tls, span.newest.server.tls));

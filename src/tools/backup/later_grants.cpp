@@ -22,26 +22,68 @@ bool has_member(const Grants& grants, const std::string& group, const std::strin
   return found != nullptr && std::ranges::binary_search(found->members, account);
 }
 
+// A group that the history had and has dropped goes whole.
+void subtract(Grants& grants, const Grants& had, const Grants& newest) {
+  std::erase_if(grants.all, [&](const Grant& grant) { return has_grant(had, grant); });
+  for (const auto& [group, members] : had.groups) {
+    grants.apply(newest.group(group) != nullptr ? GrantChange(GroupLeft{group, members})
+                                                : GroupDropped{group});
+  }
+}
+
+bool is_within(const Grants& some, const Grants& all) {
+  return std::ranges::includes(all.all, some.all) &&
+         std::ranges::all_of(some.groups, [&](const AccountGroup& group) {
+           const AccountGroup* other = all.group(group.name);
+           return other != nullptr && std::ranges::includes(other->members, group.members);
+         });
+}
+
 }  // namespace
 
-std::vector<std::string> keep_ungrants(Accounts& restored, const Accounts& newest) {
-  std::vector<std::string> lines;
-  std::erase_if(restored.grants.all, [&](const Grant& grant) {
-    if (has_grant(newest.grants, grant)) return false;
-    lines.push_back(fmt::format("{} lost {}", grant.who, title_of(grant)));
+Grants untouched_by(const ArchiveReader& history, const Grants& newest, Grants restored,
+                    std::vector<std::string>& doubts) {
+  if (is_within(restored, newest)) return {};  // It then makes no difference.
+  const auto take = [&](const AccountRecord& record) {
+    if (const auto* whole = std::get_if<AccountsReplaced>(&record.change)) {
+      subtract(restored, whole->grants, newest);
+    }
+    const auto* noted = std::get_if<NotedGrantChange>(&record.change);
+    if (noted != nullptr && narrows(noted->change)) restored.apply(noted->change);
+  };
+  history.read_accounts(take, doubts);
+  return restored;
+}
+
+std::vector<Ungrant> keep_ungrants(Grants& restored, const Grants& newest,
+                                   const Grants& untouched) {
+  const auto stands = [&](const Grant& grant) {
+    return has_grant(newest, grant) || has_grant(untouched, grant);
+  };
+  std::vector<Ungrant> taken;
+  std::erase_if(restored.all, [&](const Grant& grant) {
+    if (stands(grant)) return false;
+    taken.push_back({fmt::format("{} lost {}", grant.who, title_of(grant))});
+    if (!stands({grant.who, grant.resource, Right::write})) taken.back().change = GrantTaken{grant};
     return true;
   });
-  for (AccountGroup& group : restored.grants.groups) {
+  for (AccountGroup& group : restored.groups) {
     std::erase_if(group.members, [&](const std::string& account) {
-      if (has_member(newest.grants, group.name, account)) return false;
-      lines.push_back(fmt::format("{} left the group {}", account, group.name));
+      if (has_member(newest, group.name, account) || has_member(untouched, group.name, account)) {
+        return false;
+      }
+      taken.push_back({fmt::format("{} left the group {}", account, group.name),
+                       GroupLeft{group.name, {account}}});
       return true;
     });
   }
-  std::erase_if(restored.grants.groups, [&](const AccountGroup& group) {
-    return newest.grants.group(group.name) == nullptr;
+  std::erase_if(restored.groups, [&](const AccountGroup& group) {
+    if (newest.group(group.name) != nullptr || untouched.group(group.name) != nullptr) return false;
+    taken.push_back(
+        {fmt::format("the group {} was dropped", group.name), GroupDropped{group.name}});
+    return true;
   });
-  return lines;
+  return taken;
 }
 
 std::vector<std::string> later_grants(const Accounts& restored, const Accounts& newest) {

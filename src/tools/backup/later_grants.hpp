@@ -1,11 +1,24 @@
 #pragma once
+#include "backup/archive_reader.hpp"
 #include "store/accounts.hpp"
 
 namespace strake::backup {
 
-// Leaves `restored` only the grants and members that `newest` has too, so that a restore undoes no
-// `strake ungrant`. Gives a line for each that it took away.
-[[nodiscard]] std::vector<std::string> keep_ungrants(Accounts& restored, const Accounts& newest);
+// A grant, a member or a group that was taken away after the restored state.
+struct Ungrant {
+  std::string line;
+  // What to log for it, unless that would take more.
+  std::optional<GrantChange> change;
+};
+
+// What `restored` has that a history which left the restored one earlier never had, and never took
+// away. `newest` are that history's. Adds to `doubts` why it may have taken more.
+[[nodiscard]] Grants untouched_by(const ArchiveReader& history, const Grants& newest,
+                                  Grants restored, std::vector<std::string>& doubts);
+// Leaves `restored` only what either of the others has too, so that a restore undoes no `strake
+// ungrant`.
+[[nodiscard]] std::vector<Ungrant> keep_ungrants(Grants& restored, const Grants& newest,
+                                                 const Grants& untouched);
 // A line for each grant and member that only `newest` has.
 [[nodiscard]] std::vector<std::string> later_grants(const Accounts& restored,
                                                     const Accounts& newest);

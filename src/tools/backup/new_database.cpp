@@ -4,6 +4,7 @@
 
 #include "folder/folder.hpp"
 #include "folder/lineage_file.hpp"
+#include "folder/restore_note.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
 #include "store/recovery/id_draw.hpp"
@@ -101,21 +102,41 @@ void NewDatabase::stop() {
   threads_.clear();
 }
 
-void NewDatabase::finish(const Credentials& credentials, const Predecessors& predecessors) {
+// Once the threads have stopped.
+void NewDatabase::append_alone(AccountRecord record) {
+  await([&] {
+    const Admission admission = store_.admit_accounts(record);
+    if (admission == Admission::later) {
+      flush();
+      store_.maintain();
+    }
+    return admission;
+  });
+  store_.append_accounts(std::move(record));
+}
+
+void NewDatabase::finish(const Credentials& credentials, const Predecessors& predecessors,
+                         std::span<const AccountChange> changes) {
   flush();
   const std::vector<Extent> extents = store_.recovered_extents();
   for (const ExtentRecord& drawn :
        storage::draw_ids(extents, disk_.random(), predecessors.extents)) {
     append(drawn);
   }
-  AccountRecord record = as_record(credentials.accounts);
-  ++record.revision;
-  await([&] { return store_.admit_accounts(record); });
-  store_.append_accounts(std::move(record));
+  // The first start makes the trail's entries from the log, so no checkpoint may pass these.
   stop();
+  AccountRecord record = as_record(credentials.accounts);
+  std::uint64_t revision = ++record.revision;
+  append_alone(std::move(record));
+  for (const AccountChange& change : changes)
+    append_alone({.revision = ++revision, .change = change});
   flush();
   store_.close();
   folder_.expect(Folder::completing_files());
+  if (!predecessors.in_archive.empty() || !predecessors.in_anchors.empty()) {
+    RestoreNote{store_.history(), last_commit_, predecessors.in_archive, predecessors.in_anchors}
+        .write(disk_.directory());
+  }
   std::ignore =
       renew_lineage(disk_.directory(), credentials.accounts.server.origin, predecessors.lineages);
   Folder::complete(disk_.directory(), credentials.keys);

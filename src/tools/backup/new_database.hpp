@@ -14,6 +14,9 @@ namespace strake::backup {
 struct Predecessors {
   std::vector<Lineage> lineages;
   std::vector<std::vector<Extent>> extents;
+  // As in RestoreNote.
+  std::vector<Position> in_archive;
+  std::vector<Position> in_anchors;
 };
 
 // A database with a new history that is being filled. It has
@@ -44,7 +47,9 @@ class NewDatabase final : private LogDriver::Host {
   // Once that core has gone.
   void take_back() { last_commit_ = flush().state.commit(); }
 
-  void finish(const Credentials& credentials, const Predecessors& predecessors = {});
+  // The accounts already have the `changes`, which are logged only so that the trail lists them.
+  void finish(const Credentials& credentials, const Predecessors& predecessors = {},
+              std::span<const AccountChange> changes = {});
 
  private:
   Time now() override { return LeaseClock::now(); }
@@ -55,6 +60,7 @@ class NewDatabase final : private LogDriver::Host {
   }
 
   void admit(std::span<const Redo> parts);
+  void append_alone(AccountRecord record);
   void keep_doing(const char* name, std::function<bool()> job);
   bool write_log();
   void stop();

@@ -1,8 +1,9 @@
 #include "backup/restore.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "accounts/accounts.hpp"
+#include "archive/timeline.hpp"
 #include "backup/known_changes.hpp"
 #include "backup/later_changes.hpp"
 #include "backup/new_database.hpp"
@@ -10,6 +11,7 @@
 #include "backup/page_importer.hpp"
 #include "backup/restored_trail.hpp"
 #include "folder/errors.hpp"
+#include "folder/restore_note.hpp"
 #include "model/limits.hpp"
 
 namespace strake::backup {
@@ -91,20 +93,23 @@ class Restorer {
     if (redo.size() > 0) database_.commit(std::array{redo.finish()});
   }
 
-  void copy_trail(const BackupReader& backup) { trail_.copy(backup); }
+  void copy_trail(const BackupReader& backup) {
+    since_backups_commit_ = trail_.copy(backup, replay_.accounts().value().revision);
+  }
 
-  // It reads on to the commit after the last one wanted, for the changes to the accounts between
-  // the two, but not past `latest`.
-  void roll_forward(const ArchiveReader& archive, CommitId from, WallTime latest,
+  // Past the last commit wanted, it takes the changes to the accounts up to the time `latest`, if
+  // there is one.
+  void roll_forward(const ArchiveReader& archive, CommitId from, std::optional<WallTime> latest,
                     const OnProgress& progress) {
     bool taking = false;
     bool stopped = false;
     const auto visit = [&](const ArchiveRecord& record) {
       const auto* change = std::get_if<AccountRecord>(&record);
-      stopped = arrived() && (change != nullptr ? change->time > latest
-                                                : std::holds_alternative<WholeCommit>(record));
+      const bool is_later = change != nullptr ? !latest || change->time > *latest
+                                              : std::holds_alternative<WholeCommit>(record);
+      stopped = arrived() && is_later;
       if (stopped) return false;
-      replay_.take(record);
+      change != nullptr ? replay(*change) : replay_.take(record);
       taking = true;
       std::visit([this](const auto& known) { this->take(known); }, record);
       taking = false;
@@ -128,9 +133,12 @@ class Restorer {
   }
 
   void look_ahead(const std::filesystem::path& archive, const ArchiveReader& own) {
-    const LaterChanges later(archive, own, backup_, replay_, std::move(doubts_));
+    std::vector<Position> archived = positions_in(Directory(archive), own);
+    const LaterChanges later(archive, own, backup_, replay_, reached_.commit, std::move(doubts_));
+    kept_changes_ = later.kept_changes();
     accounts_ = later.accounts();
     predecessors_ = later.predecessors();
+    predecessors_.in_archive = std::move(archived);
     reached_.warnings = later.warnings();
     if (later.lacks_commits() && !until_) {
       reached_.shortfall =
@@ -151,6 +159,11 @@ class Restorer {
       throw Misuse(fmt::format("the archive ends at commit {}; give that or less to --until",
                                reached_.commit));
     }
+    if (options.until == Until(backup_.inventory.commit) && !since_backups_commit_.empty()) {
+      reached_.warnings.push_back(fmt::format(
+          "these changes came after that commit, but are kept since the backup has them: {}",
+          fmt::join(since_backups_commit_, ", ")));
+    }
     Accounts accounts = accounts_.value_or(replay_.accounts().value());
     accounts.server.sources.push_back({backup_.inventory.history, reached_.commit});
     reached_.has_administrator = std::ranges::any_of(accounts.by_name, [](const auto& entry) {
@@ -160,14 +173,14 @@ class Restorer {
       complete(for_another_database(std::move(accounts)), {});
       return reached_;
     }
+    const auto anchors = Anchors(accounts.server.origin, Directory(options.folder)).all();
     if (!options.until && !reached_.shortfall) {
-      const Position position{.history = backup_.inventory.history,
-                              .commit = reached_.commit,
-                              .accounts_revision = replay_.accounts().value().revision};
-      reached_.shortfall = shortfall_shown_by(
-          Anchors(accounts.server.origin, Directory(options.folder)).all(),
-          {exporter_.lineage, position}, options.archive.has_value(), predecessors_.lineages);
+      reached_.shortfall = shortfall_shown_by(anchors, {exporter_.lineage, position()},
+                                              options.archive.has_value(), predecessors_.lineages);
     }
+    for (const Anchor& anchor : anchors)
+      note_position(predecessors_.in_anchors, anchor.evidence.position);
+    if (!anchors.empty()) note_position(predecessors_.in_anchors, position());
     predecessors_.lineages.push_back(exporter_.lineage);
     std::ranges::copy(options.replaced, std::back_inserter(predecessors_.lineages));
     complete(import_credentials(std::move(accounts)), predecessors_);
@@ -181,6 +194,31 @@ class Restorer {
  private:
   [[nodiscard]] bool arrived() const { return until_ == reached_.commit; }
 
+  // In the backup's history.
+  [[nodiscard]] Position position() const {
+    return {.history = backup_.inventory.history,
+            .commit = reached_.commit,
+            .accounts_revision = replay_.accounts().value().revision};
+  }
+
+  // The end of `own` is that of when it was opened, so it shows nothing that the restore has
+  // missed.
+  [[nodiscard]] std::vector<Position> positions_in(const Directory& archive,
+                                                   const ArchiveReader& own) const {
+    std::vector<Position> all{position()};
+    if (const auto& end = own.end()) note_position(all, position_of(own.history(), *end));
+    try {
+      const Tenures tenures(archive, own.history(), replay_.accounts().value().server.origin);
+      for (const Tenure& tenure : tenures.all()) {
+        if (tenure.history == own.history()) continue;
+        if (const auto other = archived_position(archive, tenure.history))
+          note_position(all, *other);
+      }
+    } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): LaterChanges warns of it.
+    }
+    return all;
+  }
+
   void note_upload(const PageRecord& record) {
     if (extents_.at(extent_of(record.page)).file != chunk_file) return;
     if (record.image.find(record_serial)) {
@@ -192,7 +230,7 @@ class Restorer {
 
   void complete(const Credentials& credentials, const Predecessors& predecessors) {
     trail_.finish(database_.first_position(credentials.accounts));
-    database_.finish(credentials, predecessors);
+    database_.finish(credentials, predecessors, kept_changes_);
   }
 
   // A cluster's primary writes the tail beside its standbys, and the end once they have answered.
@@ -247,7 +285,20 @@ class Restorer {
     reached_ = {commit.number, commit.time};
   }
 
-  void take(const AccountRecord& record) { trail_.take(record); }
+  // Each of the archive's files begins with a whole set. That is no change of its own, as new keys
+  // are, so one that is news stands for changes that the archive skipped.
+  void replay(const AccountRecord& record) {
+    const std::uint64_t revision = replay_.accounts().value().revision;
+    const std::string key = replay_.accounts().value().server.tls;
+    replay_.take(record);
+    const Accounts& now = replay_.accounts().value();
+    if (now.revision == revision) return;
+    if (now.revision == revision + 1 && (!replaces_all(record) || now.server.tls != key)) {
+      trail_.take(record);
+    } else {
+      trail_.skip_to({backup_.inventory.history, record.after, record.revision});
+    }
+  }
 
   template <class Other>
   void take(const Other& /*record*/) {}
@@ -259,6 +310,8 @@ class Restorer {
   AccountReplay replay_;
   std::vector<std::string> doubts_;   // Why that may lack changes.
   std::optional<Accounts> accounts_;  // What later changes have left of those.
+  std::vector<AccountChange> kept_changes_;
+  std::vector<std::string> since_backups_commit_;  // The changes to the accounts that it has.
   Predecessors predecessors_;
   std::vector<Extent> extents_;
   HashSet<PageId> uploads_;  // The pages of the backup's state that have an upload's record.
@@ -319,8 +372,8 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
   restorer.copy_trail(backup);
   if (archive) {
     const auto* time = options.until ? std::get_if<WallTime>(&*options.until) : nullptr;
-    restorer.roll_forward(*archive, backup.commit(), time != nullptr ? *time : WallTime::max(),
-                          progress);
+    restorer.roll_forward(*archive, backup.commit(),
+                          time != nullptr ? std::optional(*time) : std::nullopt, progress);
     restorer.look_ahead(options.archive.value(), *archive);
   }
   Restored restored = restorer.finish(options);

@@ -11,17 +11,29 @@ constexpr std::size_t restored_entries_per_save = 1 << 15;
 
 }  // namespace
 
-void RestoredTrail::copy(const BackupReader& backup) {
+std::vector<std::string> RestoredTrail::copy(const BackupReader& backup, std::uint64_t revision) {
   const protocol::Inventory& state = backup.manifest().inventory;
+  const auto is_later = [&](TrailPosition position) {
+    return position.history == state.history &&
+           trail::Mark::of(position) > trail::Mark{state.commit, revision};
+  };
+  std::vector<std::string> events;
   backup.read_trail([&](const trail::Listing& listing) {
-    // A gap may reach past the backup's state.
-    if (listing.from.history == state.history && listing.from.commit > state.commit) return;
+    if (is_later(listing.from)) return;  // A gap may reach past the backup's state.
     trail_.continue_at(listing.from);
-    for (const trail::Entry& entry : listing.entries) trail_.add(entry);
+    for (const trail::Entry& entry : listing.entries) {
+      const auto [history, commit, step] = entry.position;
+      if (is_later(entry.position)) break;
+      trail_.add(entry);
+      if (history == state.history && commit == state.commit && step != 0) {
+        events.push_back(entry.note.event);
+      }
+    }
     unsaved_ += listing.entries.size();
     if (unsaved_ >= restored_entries_per_save) save();
   });
   trail_.continue_at({state.history, state.commit});
+  return events;
 }
 
 void RestoredTrail::take(const WholeCommit& commit) {

@@ -44,7 +44,7 @@ std::optional<AnchorObjection> objection_of_anchors(const Folder& folder, const 
   if (!address) return std::nullopt;
   const Anchors anchors(accounts.server.origin, folder.directory());
   const CopyState copy = copy_state(folder.directory(), store);
-  return objection_to(copy, witnesses_among(anchors, folder, copy, *address));
+  return objection_at(*address, anchors, folder, copy);
 }
 
 }  // namespace

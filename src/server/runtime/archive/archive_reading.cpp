@@ -6,9 +6,24 @@
 #include "archive/state.hpp"
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
+#include "folder/restore_note.hpp"
 #include "runtime/archive/archive_watch.hpp"
 
 namespace strake::server {
+namespace {
+
+void require_nothing_since(const RestoreNote& restore, const Directory& archive) {
+  for (const Position& then : restore.in_archive) {
+    const auto now = archived_position(archive, then.history);
+    if (!now || !has_gone_on(restore.in_archive, *now)) continue;
+    const Directory folder(archive.path() / history_folder_name(then.history));
+    if (now->commit > then.commit)
+      throw ForeignArchive(folder, now->commit, "has, since the restore,");
+    throw ForeignArchive(folder);
+  }
+}
+
+}  // namespace
 
 FolderOutline FolderOutline::of(const Folder& folder, const Store& store) {
   return {folder, store.history(), store.epochs(), store.accounts()};
@@ -34,6 +49,9 @@ std::optional<Directory> read_archive(const ArchivePlace& place, const FolderOut
     require_history(*archive, history);
   }
   require_live(*archive, pedigree_of(folder.directory(), history, accounts));
+  if (const auto restore = RestoreNote::read(folder.directory(), history, epochs.back().after)) {
+    require_nothing_since(*restore, *archive);
+  }
   if (const auto own = archive->find_child(history_folder_name(history))) {
     require_known_end(*own, history, epochs, mark_of(accounts));
     require_marked_commit(*own, epochs.back().after);

@@ -29,7 +29,7 @@ CommitNumber load_checkpoint(Disk& disk, Checkpoints& checkpoints, bool member) 
 // The trail's position at the checkpoint's replay point.
 trail::Mark replay_mark(const Root& root, const AccountHistory& history) {
   const std::optional<Accounts> accounts = history.at(std::numeric_limits<CommitNumber>::max());
-  const bool follows = accounts && accounts->after == root.replay.commit && accounts->revision > 1;
+  const bool follows = accounts && accounts->after == root.replay.commit;
   return {root.replay.commit, follows ? accounts->revision : 0};
 }
 

@@ -150,7 +150,6 @@ void Trail::add(CommitNumber commit, WallTime time, Bytes note, std::span<const 
 }
 
 void Trail::add(const AccountRecord& record) {
-  if (record.revision <= 1) return;  // A database begins with its first accounts.
   add({{0, record.after, record.revision}, record.time, note_of(record)});
 }
 
