@@ -205,7 +205,12 @@ TEST_F(KeptTrail, ADamagedOneIsReportedAndStillBackedUp) {
   }
   server.stop();
   for (const auto& file_entry : fs::directory_iterator(server.folder() / "pages")) {
-    if (file_entry.path().filename().string().starts_with("trail-")) flip_byte(file_entry, 100);
+    if (!file_entry.path().filename().string().starts_with("trail-")) continue;
+    // The first block may have only the short entry that set the archive.
+    for (std::size_t at = 100; at < std::min<std::size_t>(file_entry.file_size(), 8192);
+         at += 4096) {
+      flip_byte(file_entry, at);
+    }
   }
   EXPECT_THAT(run_strake({"verify", server.folder()}), prints(HasSubstr("the trail lacks")));
   server.start();
