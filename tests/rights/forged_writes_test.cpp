@@ -166,7 +166,6 @@ TEST_F(ForgedWrites, NoOtherRequestGivesItPower) {
       protocol::TakePages{std::nullopt, 1},
       protocol::TakePages{secret.file, 1},
       protocol::TakeSerials{extent_of(page_of(secret.parts[0]))},
-      protocol::TakeSerials{0},
       protocol::TakeClaim{5, "", {{leaf_of(deck), ObjectSet::all()}}},
       protocol::TakeClaim{5, "", {{chunks_of(secret.scan)[0], ObjectSet::all()}}},
       protocol::End{1},
@@ -181,6 +180,17 @@ TEST_F(ForgedWrites, NoOtherRequestGivesItPower) {
     ASSERT_TRUE(std::holds_alternative<protocol::Failure>(reply)) << request.index();
     EXPECT_EQ(std::get<protocol::Failure>(reply).cause, protocol::Cause::denied) << request.index();
   }
+  for (const ExtentIndex extent : {ExtentIndex{0}, extent_of(page_of(total))}) {
+    const protocol::Reply reply = raw.ask({.request = protocol::TakeSerials{extent}});
+    EXPECT_EQ(std::get<protocol::Serials>(reply).count, 0);
+  }
+}
+
+TEST_F(ForgedWrites, AGrantOfAnUnknownRightIsRefused) {
+  changed = api::connect(server.url(), {});
+  const Grant unknown{"sub", {Resource::Kind::file, fmt::underlying(secret.file)}, Right{3}};
+  EXPECT_THROW(std::ignore = changed->change_grants(GrantGiven{unknown}), Misuse);
+  everyday_edit(sub);
 }
 
 TEST_F(ForgedWrites, ThePageOfOwnerOrdersStaysEmpty) {

@@ -20,7 +20,7 @@ TEST_F(LimitedTrail, HasOnlyWhatTheAccountMayRead) {
   });
   change("hidden", [&](Transaction& tx) { tx.add(total, 0, 1); });
   admin.check_in(admin.check_out(secret.file, "hidden"));
-  must({"grant", "sub", "read", "deck"});
+  must({"grant", "sub", "add", "secret"});
   change("both", [&](Transaction& tx) {
     for (const Block* block : {&deck, &secret}) {
       tx.write(block->parts[1], bytes_of("new"));

@@ -1,4 +1,5 @@
 // A transaction has one set of rights, whatever is granted or taken away while it is open.
+#include "base/steps.hpp"
 #include "rules/limited_stage.hpp"
 #include "rules/raw_client.hpp"
 
@@ -148,6 +149,64 @@ TEST_F(ChangingRights, AComparisonIsRunAgainThoughItsClientNeverHeardOfTheLoss) 
     sub.rejoin();
   };
   EXPECT_EQ(compare_revisions(lose_unheard), 0);
+}
+
+TEST_F(ChangingRights, AViewOfARevisionEndsThoughItsClientNeverHeardOfTheLoss) {
+  grant(Right::read, p);
+  grant(Right::read, q);
+  std::ignore = a.db.create_revision("first");
+  View view = sub.db.begin_view(Revision{"first"});
+  sub.isolate();
+  ungrant(Right::read, p);
+  sub.reset(to_client);
+  sub.rejoin();
+  EXPECT_THROW(get(view, q), SnapshotExpired);
+}
+
+TEST_F(ChangingRights, AComparisonReadsOnThroughARestartIfTheRightsAreTheSame) {
+  grant(Right::read, p);
+  const std::size_t count = make_wide_change();
+  View view = sub.db.begin_view(Revision{"after"});
+  std::size_t listed = 0;
+  for ([[maybe_unused]] const Difference& change : view.changes({"before"})) {
+    if (++listed == 1) restart_server(Crash::kill);
+  }
+  EXPECT_EQ(listed, count);
+}
+
+// A library of 0.5.0 does not say which rights it had.
+TEST_F(ChangingRights, AComparisonOfUnknownRightsDoesNotGoOnInAnotherSession) {
+  const Revision revision = a.db.create_revision("first");
+  RawClient raw(world, "raw", account);
+  const auto ask = [&](auto request) {
+    return cause_of(raw.ask(protocol::RevisionRequest(request)));
+  };
+  ask(protocol::JoinRevision{1, revision});
+  ask(protocol::JoinRevision{2, revision});
+  const protocol::Compare rest{.from = 1, .to = 2, .first = page_of(q)};
+  EXPECT_EQ(ask(rest), Cause::snapshot_expired);
+  EXPECT_EQ(ask(protocol::Compare{.from = 1, .to = 2}), std::nullopt);
+  EXPECT_EQ(ask(rest), std::nullopt);
+}
+
+TEST_F(ChangingRights, AGrantCostsWhatItChanges) {
+  constexpr std::uint64_t files = 200;
+  std::vector<std::string> names(20);
+  std::ranges::generate(names, [n = 0]() mutable { return fmt::format("limited-{}", n++); });
+  change(GroupJoined{"welders", names});
+  for (std::uint64_t id = 1000; id < 1000 + files; ++id)
+    change(GrantGiven{{"welders", {Resource::Kind::file, id}, Right::read}});
+  std::deque<Actor> members;
+  for (const std::string& name : names) members.emplace_back(world, name, limited(name));
+  const auto steps_of_grant_to = [&](const std::string& who) {
+    const std::uint64_t before = steps_taken;
+    change(GrantGiven{on_file_of(p, Right::read, who)});
+    return steps_taken - before;
+  };
+  EXPECT_LT(steps_of_grant_to(account), files);
+  EXPECT_LT(steps_of_grant_to(names[0]), files);
+  EXPECT_LT(steps_of_grant_to("welders"), 2 * files);
+  EXPECT_EQ(members.back().read(p), "0");
 }
 
 TEST_F(ChangingRights, AGroupsMemberKeepsItsSessionIfItHasTheRightOfItsOwn) {

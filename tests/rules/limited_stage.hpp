@@ -1,6 +1,7 @@
 #pragma once
 #include <fmt/format.h>
 
+#include "model/grant_events.hpp"
 #include "rules/stage.hpp"
 #include "store/state/page_owners.hpp"
 
@@ -22,14 +23,15 @@ class LimitedStage : public Stage {
   [[nodiscard]] Grant on_file_of(ObjectId id, Right right, std::string who = account) {
     return {std::move(who), {Resource::Kind::file, fmt::underlying(file_of(id))}, right};
   }
-  void start_change(GrantChange change) {
-    server.change_accounts(
-        {.revision = ++asked_, .change = NotedGrantChange{std::move(change)}},
-        [this](Admission admission) { done_ += admission == Admission::granted ? 1 : 0; });
+  void start_change(const GrantChange& change) {
+    const NotedGrantChange noted{change, {.event = event_of(change, "a file")}};
+    server.change_accounts({.revision = ++asked_, .change = noted}, [this](Admission admission) {
+      done_ += admission == Admission::granted ? 1 : 0;
+    });
   }
   // These return once the change is durable, and clients have heard of it.
-  void change(GrantChange change) {
-    start_change(std::move(change));
+  void change(const GrantChange& change) {
+    start_change(change);
     ASSERT_TRUE(scheduler.wait_until([&] { return done_ == asked_; }, 10s));
     pass(moment);
   }

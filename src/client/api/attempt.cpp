@@ -95,11 +95,13 @@ void Attempt::withdraw(const View& view) noexcept {
 
 void Attempt::fail_with(const Error& error) {
   using protocol::Cause;
-  const bool full = dynamic_cast<const StorageFull*>(&error) != nullptr;
+  Cause cause = Cause::unavailable;
+  if (dynamic_cast<const StorageFull*>(&error) != nullptr) cause = Cause::storage_full;
+  if (dynamic_cast<const Denied*>(&error) != nullptr) cause = Cause::denied;
   client::Participant& participant = open_->work.participant();
   const auto lock = participant.lock();
   try {
-    participant.fail({full ? Cause::storage_full : Cause::unavailable, error.what()});
+    participant.fail({cause, error.what()});
   } catch (const std::bad_alloc&) {
     participant.fail({Cause::unavailable, "out of memory"});
   }

@@ -65,8 +65,8 @@ class Attempt {
   [[nodiscard]] TransactionId id() const { return id_.value(); }
 
   // Calls `make(Open&)`, and undoes all that it wrote if it throws an Error. Anything else, such as
-  // a lack of memory, may have struck within a write, and fails the transaction. So does a
-  // retryable error, even if it is that of another transaction, of the library's own.
+  // a lack of memory, may have struck within a write, and fails the transaction. So does Denied,
+  // and a retryable error, even if it is that of another transaction, of the library's own.
   template <class Make>
   auto change(Make make) {
     Open& state = open();
@@ -79,7 +79,7 @@ class Attempt {
       return make(state);
     } catch (const Error& error) {
       restore(before);
-      if (error.retryable()) fail_with(error);
+      if (error.retryable() || dynamic_cast<const Denied*>(&error) != nullptr) fail_with(error);
       throw;
     } catch (...) {
       spoil();

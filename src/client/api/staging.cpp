@@ -156,7 +156,12 @@ void Staging::extend_record(Attempt::Open& open) {
   if (staged_ == 0) begin_record(open);
   check_history(open);
   const ObjectId record = record_.value();
-  if (!claim_ || !client_->was_granted(*claim_)) claim_ = client_->claim({&record, 1}, label);
+  try {
+    if (!claim_ || !client_->was_granted(*claim_)) claim_ = client_->claim({&record, 1}, label);
+  } catch (const Denied&) {
+    open.work.verify();  // The claim may have been made again in a session that lacks the page.
+    throw;
+  }
   open.work.put(record, Kind::internal, gather(open).save().bytes());
   if (staged_ == 0) assign_key(open, roots::uploads, key_for(record), 0);
 }

@@ -2,6 +2,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/additions.hpp"
 #include "model/revision.hpp"
 
 // The messages about revisions.
@@ -23,6 +24,9 @@ struct ListRevisions {};  // Answered by Revisions.
 struct JoinRevision {
   std::uint64_t key = 0;
   Revision revision;
+  // For a view that reads on from an earlier session: what Joined said there. It is refused if the
+  // account's rights are no longer those. Minor version 1.
+  Skippable<std::uint64_t> rights{};
 };
 
 // Some of what differs between two of the session's views, from page `first` on. Answered by
@@ -55,6 +59,7 @@ struct Revisions {
 struct Joined {
   CommitNumber commit = 0;
   std::uint32_t id = 0;
+  Skippable<std::uint64_t> rights{};  // A digest of a limited account's. Minor version 1.
 };
 
 struct Differences {

@@ -92,19 +92,4 @@ std::optional<AccountRecord> record_for(const NotedGrantChange& noted, const Acc
   return AccountRecord{.revision = accounts.revision + 1, .change = noted};
 }
 
-std::string describe(const GrantChange& change, std::string_view resource) {
-  if (const Grant* grant = grant_in(change)) {
-    return fmt::format("{} {} {} on {}", grant->who, narrows(change) ? "loses" : "is granted",
-                       name_of(grant->right), resource);
-  }
-  if (const auto* joined = std::get_if<GroupJoined>(&change)) {
-    if (joined->accounts.empty()) return fmt::format("the group {} is added", joined->group);
-    return fmt::format("the group {} gains {}", joined->group, fmt::join(joined->accounts, ", "));
-  }
-  if (const auto* left = std::get_if<GroupLeft>(&change)) {
-    return fmt::format("the group {} loses {}", left->group, fmt::join(left->accounts, ", "));
-  }
-  return fmt::format("the group {} is dropped", std::get<GroupDropped>(change).group);
-}
-
 }  // namespace strake

@@ -11,7 +11,4 @@ namespace strake {
 [[nodiscard]] std::optional<AccountRecord> record_for(const NotedGrantChange& noted,
                                                       const Accounts& accounts);
 
-// For the server's log and the trail. `resource` says what a grant is on.
-[[nodiscard]] std::string describe(const GrantChange& change, std::string_view resource);
-
 }  // namespace strake

@@ -63,6 +63,7 @@ void give_up_unused_writes(Parts& core, Transaction& transaction) {
     if (core.transactions.locks().holds(transaction, Granule::of(page)))
       core.transactions.locks().demote(transaction, page, objects);
   }
+  core.transactions.search_again(transaction);
 }
 
 void learn_from_end(Parts& core, const Transaction& transaction, Time now) {

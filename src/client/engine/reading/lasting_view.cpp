@@ -4,6 +4,7 @@
 // 1. Only the end of a session is outlasted, and only if no call has thrown it.
 // 2. A request has one deadline, however many sessions it takes.
 // 3. Rejoining leaves the footprint's pages where they are, since the Reader points into them.
+// 4. It reads on only with the rights that it began with.
 #include <strake/errors.hpp>
 
 #include "engine/reading/participant.hpp"
@@ -22,7 +23,7 @@ std::uint32_t Participant::join(const Revision& revision) {
 
 void Participant::ask_to_join(Lock& lock, Patience& patience) {
   using protocol::Cause;
-  const protocol::JoinRevision join{footprint_.key, lasting_->revision};
+  const protocol::JoinRevision join{footprint_.key, lasting_->revision, lasting_->rights};
   const auto call = client_.ask(protocol::RevisionRequest(join), &footprint_);
   if (!answered(lock, *call, patience)) return fail_unanswered();
   if (const auto* refusal = std::get_if<protocol::Failure>(&*call->reply)) {
@@ -30,13 +31,14 @@ void Participant::ask_to_join(Lock& lock, Patience& patience) {
     return footprint_.fail(dropped ? protocol::Failure{Cause::snapshot_expired, refusal->message}
                                    : *refusal);
   }
-  const auto [commit, id] = std::get<protocol::Joined>(*call->reply);
+  const auto [commit, id, rights] = std::get<protocol::Joined>(*call->reply);
   if (footprint_.snapshot.value_or(commit) != commit) {
     return footprint_.fail(
         {Cause::snapshot_expired, "the revision has been dropped and made again"});
   }
   footprint_.snapshot = commit;
   lasting_->revision.id = id;
+  lasting_->rights = rights;
 }
 
 bool Participant::may_rejoin() {

@@ -8,11 +8,13 @@
 namespace strake::client {
 namespace {
 
-// A conflict does not, since an overruled reader carries on: its Loss says which it is.
-bool fails_transaction(protocol::Cause cause) {
+// A conflict does not, since an overruled reader carries on: its Loss says which it is. Nor does a
+// denied read.
+bool fails_transaction(const Call& call, protocol::Cause cause) {
   using enum protocol::Failure::Cause;
+  const bool only_reads = call.expected == protocol::Reply(protocol::PageList{}).index();
   return cause == snapshot_expired || cause == unavailable || cause == storage_full ||
-         cause == denied;
+         (cause == denied && !only_reads);
 }
 
 template <class Table>
@@ -247,7 +249,7 @@ protocol::Reply& Participant::take_reply(Lock& lock, Call& call, bool came, Pati
     lasting_.reset();
     fail_unanswered();
   } else if (const auto* failure = std::get_if<protocol::Failure>(&*call.reply)) {
-    if (fails_transaction(failure->cause)) footprint_.fail(*failure);
+    if (fails_transaction(call, failure->cause)) footprint_.fail(*failure);
   }
   raise_failure(patience);
   fetch_withheld(lock, call);

@@ -87,6 +87,7 @@ class Participant {
   struct Lasting {
     Revision revision;
     std::uint64_t restores = 0;
+    Skippable<std::uint64_t> rights{};  // As the server told them.
     std::vector<std::pair<std::weak_ptr<Call>, protocol::Request>> asked;  // And still held.
   };
 

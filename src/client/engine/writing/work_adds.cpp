@@ -10,8 +10,6 @@ namespace {
 constexpr std::size_t most_sizes_remembered = 65536;
 // Stands for the size of an object that the account may not read. The server alone can judge those.
 constexpr std::size_t unknown_size = limits::stored_object + 1;
-// After so many reruns, such an object is taken to be one that only a write can add to.
-constexpr std::uint32_t most_blind_reruns = 3;
 
 }  // namespace
 
@@ -26,10 +24,7 @@ bool Work::add(ObjectId id, std::uint64_t offset, std::uint64_t amount) {
   // With the object locked, a write is the cheaper. But a limited account may have no right to one.
   if ((lost || reader_.has_locked(id)) && !limited_tag()) return false;
   const std::size_t size = size_for_adding(id);
-  const protocol::Begin& begin = participant_.footprint().begin;
-  const bool keeps_missing =
-      size == unknown_size && begin.last_loss == id && begin.retries >= most_blind_reruns;
-  if (size < Adds::integer_size || offset > size - Adds::integer_size || keeps_missing) {
+  if (size < Adds::integer_size || offset > size - Adds::integer_size) {
     const Lock lock = participant_.lock();
     client_.sizes_for_adding_.erase(id);
     return false;
@@ -46,7 +41,7 @@ std::size_t Work::size_for_adding(ObjectId id) {
   auto& sizes = client_.sizes_for_adding_;
   Lock lock = participant_.lock();
   std::ignore = writable();
-  if (client_.claimed_.knows(id)) return 0;  // A claim keeps a digest, and so needs the sum.
+  if (client_.claimed_.knows(id)) return 0;  // A lost claim is checked under a lock.
   if (const std::size_t* size = find_in(sizes, id)) return *size;
   lock.unlock();
   std::size_t size = 0;

@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <functional>
 
 #include "core/commit/committer.hpp"
@@ -23,6 +24,11 @@ class AccountChanger {
              Done done);
   // After the committer has been told.
   void on_forced(LogPosition through);
+  // These two are of a change that is in force, but not yet durable.
+  [[nodiscard]] bool is_changing() const { return change_.has_value(); }
+  [[nodiscard]] bool is_taking_from(const std::string& account) const {
+    return change_ && std::ranges::binary_search(change_->losers, account);
+  }
 
  private:
   struct Connection {

@@ -4,6 +4,7 @@
 #include <strake/errors.hpp>
 
 #include "base/probe.hpp"
+#include "core/rights/access.hpp"
 #include "model/limits.hpp"
 
 namespace strake::core {
@@ -23,6 +24,18 @@ Failure explain_miss(ObjectId id, const std::optional<ObjectShape>& object, Adds
           fmt::format("an add needs {} bytes of object {}, which has {}; nothing was saved",
                       adds.reach(), fmt::underlying(id), object->size),
           id};
+}
+
+// After lost_add(), the rerun reads the object and writes the sum. Not every account may.
+Failure allowing_for_rights(Failure lost, const Rights* rights, bool is_damaged) {
+  const PageId page = page_of(lost.object);
+  if (lost.cause != Cause::conflict || rights == nullptr || rights->allow(Right::write, page))
+    return lost;
+  if (!is_damaged) return rights->denial(Right::write, page);
+  return {Cause::corrupt,
+          fmt::format("object {} lies on a damaged page; nothing was saved",
+                      fmt::underlying(lost.object)),
+          lost.object};
 }
 
 std::optional<Page> page_in_memory(Store& store, PageId page) try {
@@ -64,6 +77,7 @@ std::optional<Failure> refusal_of_stray_adds(const PageRedo& redo, const SpaceMa
 
 std::optional<Failure> refusal_of_adds(const Transaction& transaction, Store& store) {
   std::optional<Failure> failure;
+  const Rights* rights = transaction.owner.rights.get();
   std::size_t pages = 0;
   transaction.for_each_page([&](const PageRedo& redo) {
     if (!redo.adds || failure) return;
@@ -77,11 +91,12 @@ std::optional<Failure> refusal_of_adds(const Transaction& transaction, Store& st
       if (failure) return;
       if (page ? !page->whole() : report == nullptr) {
         failure = protocol::lost_add(id);
+        if (page) failure = allowing_for_rights(*failure, rights, /*is_damaged=*/true);
         return;
       }
       const auto object = page ? shape_in(*page, serial_of(id)) : shape_in(*report, serial_of(id));
       if (!object || object->kind != Kind::plain || object->size < adds.reach()) {
-        failure = explain_miss(id, object, adds);
+        failure = allowing_for_rights(explain_miss(id, object, adds), rights, /*is_damaged=*/false);
       }
     });
   });

@@ -235,7 +235,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     failure = settled_as_aborted();
   }
   for (const Redo& part : transaction.parts) {
-    if (!failure) failure = claim_against(part, session.id, claims_);
+    if (!failure) failure = claim_against(part, session, claims_);
   }
   const Ruling ruling = failure           ? Ruling(*failure)
                         : now < opens_at_ ? Admission::later

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "core/commit/add_check.hpp"
+#include "core/rights/access.hpp"
 #include "core/rights/owner_rules.hpp"
 #include "model/revision.hpp"
 
@@ -57,15 +58,24 @@ std::optional<Failure> refusal_of_part(const Session& writer, const Transaction&
       return refused;
   }
   // Before its locks can overrule the claim's holder.
-  return claim_against(part, writer.id, claims);
+  return claim_against(part, writer, claims);
 }
 
-std::optional<Failure> claim_against(const Redo& part, SessionId writer, const ClaimTable& claims) {
+std::optional<Failure> claim_against(const Redo& part, const Session& writer,
+                                     const ClaimTable& claims) {
   if (!claims.may_obstruct()) return std::nullopt;
   const ObjectSet all = ObjectSet::all();
   for (const PageRedo& redo : part.pages()) {
-    if (auto claimed = claims.obstacle(writer, redo.page, redo.clears ? all : redo.objects))
+    auto claimed = claims.obstacle(writer.id, redo.page, redo.clears ? all : redo.objects);
+    if (!claimed) continue;
+    if (claimed->cause != Cause::claimed || may_read(writer.rights.get(), redo.page))
       return claimed;
+    // It may only add to the object, so the holder and the label are not its to know.
+    return Failure{Cause::claimed,
+                   fmt::format("object {} is claimed or checked out; try again later, or ask an "
+                               "administrator who has it",
+                               fmt::underlying(claimed->object)),
+                   claimed->object};
   }
   return std::nullopt;
 }

@@ -13,7 +13,7 @@ namespace strake::core {
                                                      const ClaimTable& claims, const Store& store);
 
 // A claim or check-out that keeps the writer from one of the objects that `part` changes.
-[[nodiscard]] std::optional<Failure> claim_against(const Redo& part, SessionId writer,
+[[nodiscard]] std::optional<Failure> claim_against(const Redo& part, const Session& writer,
                                                    const ClaimTable& claims);
 
 }  // namespace strake::core

@@ -46,6 +46,9 @@ void answer(const Exchange& exchange, protocol::TakeSerials take) {
   const auto& [core, session, requester, now] = exchange;
   if (!core.space.exists(take.extent))
     return exchange.reply(Failure{Cause::not_found, "there is no such page"});
+  const FileId file = core.space[take.extent].file;
+  if (session.rights && !session.rights->allow(Right::write, file))
+    return exchange.reply(protocol::Serials{.file = file});
   allocate(exchange, [&core = core, requester = requester, take] {
     const protocol::Serials serials = core.space.take_serials(take.extent);
     core.adoptions.note_grant(take.extent, requester.session);

@@ -27,10 +27,14 @@ class RevisionRequests : private Exchange {
     require(join.revision.name.size() <= limits::revision_name, "a revision's name is too long");
     const auto revision = core.store.open_revision(join.revision);
     if (!revision || revision->state.commit() > visible()) return reply(absence_of(join.revision));
-    session.mailbox().open_view(
-        join.key,
-        {.snapshot = revision->state, .since = now, .rights = session.rights, .of_revision = true});
-    reply(protocol::Joined{revision->state.commit(), revision->id});
+    const auto digest = session.rights ? std::optional(session.rights->digest()) : std::nullopt;
+    if (join.rights.value && join.rights.value != digest) return reply(outlived_its_rights());
+    session.mailbox().open_view(join.key, {.snapshot = revision->state,
+                                           .since = now,
+                                           .rights = session.rights,
+                                           .of_revision = true,
+                                           .may_resume = join.rights.value.has_value()});
+    reply(protocol::Joined{revision->state.commit(), revision->id, {digest}});
   }
 
   void operator()(const protocol::Compare& request) {

@@ -1,4 +1,5 @@
 #include "core/requests/requests.hpp"
+#include "model/grant_events.hpp"
 #include "store/trail/search.hpp"
 
 namespace strake::core {
@@ -76,6 +77,17 @@ class EntryFilter {
   const storage::PageOwners& owners_;
 };
 
+// What a limited account is told of all commits depends on its rights. So a mirror that it has made
+// under others is wrong.
+void stop_at_changes_of_rights(const Exchange& exchange, trail::Reader& reader) {
+  const Accounts& accounts = exchange.core.authority.accounts();
+  reader.is_voided_by = [grantees = accounts.grants.grantees_for(exchange.session.peer.account)](
+                            const trail::PackedEntry& step) {
+    return may_change_reading(step.unpacked_note().event, grantees);
+  };
+  reader.known_step = accounts.revision - (exchange.core.account_changer.is_changing() ? 1 : 0);
+}
+
 // Leaves `search(Store&)` to a thread that may wait for the disk.
 template <class Search>
 void reply_from_trail(const Exchange& exchange, Search search) {
@@ -100,13 +112,22 @@ void answer(const Exchange& exchange, protocol::ListCommits& list) {
   const CommitNumber visible = exchange.core.publisher.witness().commit;
   const trail::Bounds bounds{list.after, std::min(visible, list.through.value_or(visible)),
                              list.entries};
+  const bool wants_all = list.files.empty() && list.objects.empty();
+  trail::Reader reader{.steps = exchange.is_administrator() && wants_all,
+                       .crosses_histories = list.through.has_value()};
+  if (exchange.rights() != nullptr && wants_all) {
+    // A crash could yet undo that loss, and nothing would then tell of what was left out.
+    if (exchange.core.account_changer.is_taking_from(exchange.session.peer.account))
+      return exchange.reply(
+          Failure{Cause::unavailable, "the account is losing a right; try again"});
+    stop_at_changes_of_rights(exchange, reader);
+  }
   reply_from_trail(exchange, [bounds, list = std::move(list), rights = exchange.shared_rights(),
-                              sees_accounts = exchange.is_administrator()](Store& store) {
+                              reader = std::move(reader)](Store& store) {
     const EntryFilter filter(list, rights.get(), store.owners());
-    return trail::list_after(store.trail(), bounds,
-                             {.select = std::cref(filter),
-                              .steps = sees_accounts && filter.wants_all(),
-                              .crosses_histories = list.through.has_value()});
+    trail::Reader selective = reader;
+    selective.select = std::cref(filter);
+    return trail::list_after(store.trail(), bounds, selective);
   });
 }
 

@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "base/steps.hpp"
+
 namespace strake::core {
 namespace {
 
@@ -33,6 +35,7 @@ const char* verb_for(Right right) {
 }  // namespace
 
 GrantTable::GrantTable(std::span<const Grant> grants) {
+  steps_taken += grants.size();
   for (const auto& [who, resource, right] : grants) {
     grants_.emplace_back(resource, right);
     (resource.kind == Resource::Kind::file ? files_ : indexes_)[resource.id] |= bits_within(right);

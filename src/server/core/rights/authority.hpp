@@ -15,6 +15,7 @@ class Authority {
   [[nodiscard]] bool has_taken(const AccountRecord& record) const {
     return record.revision <= accounts_.revision;
   }
+  [[nodiscard]] const Accounts& accounts() const { return accounts_; }
   // Any thread may use them.
   [[nodiscard]] CatalogueNames& names() { return names_; }
 

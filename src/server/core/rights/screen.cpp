@@ -64,9 +64,14 @@ class RequestScreen {
                                    : "store large objects until it may write a file");
   }
 
+  // A library also asks this to learn a page's file. It gets serials only where it may write.
   Denial operator()(const protocol::TakeSerials& take) const {
     const SpaceMap& space = exchange_.core.space;
-    return space.exists(take.extent) ? need(Right::write, space[take.extent].file) : std::nullopt;
+    if (!space.exists(take.extent)) return std::nullopt;
+    const FileId file = space[take.extent].file;
+    const bool uses_it =
+        is_system(file) || rights_.allow(Right::read, file) || rights_.allow(Right::add, file);
+    return uses_it ? std::nullopt : need(Right::write, file);
   }
 
   Denial operator()(const protocol::CommitPart& leading) const {

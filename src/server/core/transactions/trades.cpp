@@ -62,6 +62,7 @@ bool Trades::trade(Transaction& transaction, const protocol::Trade& trade, Time 
             locks_.release_read(transaction, object_id(trade.leaf, tree::header_serial))) {
       static_cast<Transaction*>(writer)->certification.parts_searched = 0;
     }
+    transactions_.search_again(transaction);
   }
   Transactions::recount(transaction);
   return true;

@@ -126,10 +126,7 @@ void Transactions::lock_reads(Transaction& transaction, std::span<protocol::Page
   // The locks that its step has taken may now stand for these reads.
   if (!reads.empty() && !transaction.steps.empty() && transaction.steps.front().granted > 0)
     transaction.steps.front().may_restart = false;
-  if (transaction.waiting() && !reads.empty()) {  // C14: others may now wait for a waiter.
-    transaction.wait.search_for_deadlock = true;
-    wake(transaction.id());
-  }
+  if (!reads.empty()) search_again(transaction);
   recount(transaction);
 }
 
@@ -390,6 +387,12 @@ void Transactions::wake(std::uint64_t id) {
   Transaction* transaction = find(id);
   if (transaction != nullptr && !std::exchange(transaction->runnable, true))
     runnable_.push_back(id);
+}
+
+void Transactions::search_again(Transaction& transaction) {
+  if (!transaction.waiting()) return;
+  transaction.wait.search_for_deadlock = true;
+  wake(transaction.id());
 }
 
 void Transactions::wake_at(std::uint64_t id, Time when) {

@@ -92,6 +92,9 @@ class Transactions {
   [[nodiscard]] Spent take_spent() { return std::exchange(spent_, {}); }
 
   void wake(std::uint64_t id);
+  // Call when its locks have changed while it may be waiting. Others may wait for one that it has
+  // gained (C14), and one that it has lost may have let it pass others. Either can close a cycle.
+  void search_again(Transaction& transaction);
   // Wakes it with the timer, once the messages that have arrived are served.
   void wake_at(std::uint64_t id, Time when);
   // Somebody waits for its locks, so it must not wait for a seat.

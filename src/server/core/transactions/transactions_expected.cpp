@@ -53,10 +53,7 @@ void Transactions::stop_expecting(Transaction& transaction, Time now) {
     if (!objects.empty() && locks_.holds(transaction, Granule::of(page)))
       locks_.release_reads(transaction, page, objects);
   }
-  if (transaction.waiting()) {  // Those locks may have let it pass others.
-    transaction.wait.search_for_deadlock = true;
-    wake(transaction.id());
-  }
+  search_again(transaction);
   recount(transaction);
 }
 

@@ -58,6 +58,7 @@ void Waits::end_wait_within(Transaction& holder, Transaction& waiter, ObjectId o
   if (std::ranges::count(holder.contested, object) > 0 &&
       locks_.demote(holder, page_of(object), ObjectSet(serial_of(object)))) {
     Transactions::recount(holder);
+    transactions_.search_again(holder);
     return transactions_.wake(waiter.id());
   }
   if (holder.reserved) {  // Its next run will lock only what it uses.

@@ -8,6 +8,7 @@
 #include "accounts/grant_request.hpp"
 #include "core/rights/catalogue_names.hpp"
 #include "folder/inherited_accounts.hpp"
+#include "model/grant_events.hpp"
 #include "net/threads.hpp"
 
 namespace strake::server {
@@ -109,10 +110,6 @@ CommandReply AccountService::carry_out(const AccountRequest& request) {
 }
 
 protocol::Reply AccountService::carry_out(NotedGrantChange noted) {
-  const Grant* grant = grant_in(noted.change);
-  if (grant != nullptr) host_.names().read_ahead(/*eager=*/true);
-  noted.note.event =
-      describe(noted.change, grant != nullptr ? host_.names().describe(grant->resource) : "");
   std::optional<AccountRecord> record;
   try {
     record = record_for(noted, active_accounts_.accounts());
@@ -124,6 +121,11 @@ protocol::Reply AccountService::carry_out(NotedGrantChange noted) {
     return protocol::Failure{protocol::Cause::misuse, error.what()};
   }
   if (record) {
+    const Grant* grant = grant_in(noted.change);
+    if (grant != nullptr) host_.names().read_ahead(/*eager=*/true);
+    noted.note.event =
+        event_of(noted.change, grant != nullptr ? host_.names().describe(grant->resource) : "");
+    record->change = noted;
     if (!import_accounts() || !log(*record)) return no_room_for_accounts();
     spdlog::info("{}", noted.note.event);
   }

@@ -91,7 +91,9 @@ class Search {
 class ForwardSearch : Search {
  public:
   ForwardSearch(Trail& trail, const Bounds& bounds, const Reader& reader)
-      : Search(trail, bounds), reader_(reader) {}
+      : Search(trail, bounds),
+        reader_(reader),
+        known_step_(bounds.position ? bounds.position.step : reader.known_step) {}
 
   Listing run() {
     const TrailPosition from = bounds_.position ? bounds_.position : listing_.begins;
@@ -105,16 +107,25 @@ class ForwardSearch : Search {
     while (read(place)) {
       if (place + 1 == shelf_.volumes.size()) break;
       if (shelf_.ends_history(place++)) {
-        leave_history(name(place).after.in(name(place).history));
+        leave_history(knowing(name(place).after.in(name(place).history), reader_.known_step));
         break;
       }
     }
     check(reader_.crosses_histories || listing_.next.history == from.history,
           "only a TrailGap takes a mirror into another history");
+    if (listing_.more) listing_.next = knowing(listing_.next, known_step_);
     return std::move(listing_);
   }
 
  private:
+  // Steps count up through a history, so a position can also carry a step that lies ahead of it.
+  // It then comes after its own commit's steps, and says that none up to that one is news.
+  [[nodiscard]] TrailPosition knowing(const TrailPosition& position, std::uint64_t step) const {
+    if (!reader_.is_voided_by || position.history != present_history()) return position;
+    const Mark ahead = std::min(Mark{position.commit, step}, Mark::of(listing_.newest));
+    return std::max(Mark::of(position), ahead).in(position.history);
+  }
+
   // Nobody knows what else the old history had, or how much of that the reader saw.
   void leave_history(const TrailPosition& beyond) {
     listing_.more = true;
@@ -135,10 +146,11 @@ class ForwardSearch : Search {
   void stop_at_step(const TrailPosition& step) {
     listing_.more = true;
     if (!listing_.entries.empty()) return;
-    throw TrailGap(fmt::format("what this account may read changed at {0}, so a mirror must read "
-                               "everything again. Go on from {0}",
-                               step.to_string()),
-                   step);
+    const TrailPosition beyond = knowing(step, reader_.known_step);
+    throw TrailGap(fmt::format("the account's rights changed at {}, so a mirror must read "
+                               "everything again. Go on from {}",
+                               step.to_string(), beyond.to_string()),
+                   beyond);
   }
 
   [[nodiscard]] bool is_missed(Gap gap) const {
@@ -170,7 +182,7 @@ class ForwardSearch : Search {
         listing_.more = true;
         return false;
       }
-      if (packed.mark.step != 0 && reader_.is_voided_by && reader_.is_voided_by(packed)) {
+      if (packed.mark.step > known_step_ && reader_.is_voided_by && reader_.is_voided_by(packed)) {
         stop_at_step(packed.mark.in(history));
         return false;
       }
@@ -192,6 +204,7 @@ class ForwardSearch : Search {
   }
 
   const Reader& reader_;
+  const std::uint64_t known_step_;
   std::size_t scanned_ = 0;
   std::size_t listed_ = 0;
 };

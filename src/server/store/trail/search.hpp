@@ -26,6 +26,9 @@ struct Reader {
   bool crosses_histories = false;
   // Says whether a change to the accounts stops it.
   std::function<bool(const PackedEntry&)> is_voided_by{};
+  // `select` reflects the changes to the accounts up to this one. They do not stop a reader that
+  // is just beginning, or beginning again.
+  std::uint64_t known_step = 0;
 };
 
 // What follows the position, oldest first. All of one listing is of one history.
