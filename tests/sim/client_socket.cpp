@@ -56,8 +56,9 @@ void ClientSocket::take(const Packet& packet) {
   }
   const auto hello = decode<protocol::Hello>(frame);
   if (const auto& members = owner_.members()) send(*members);
-  session_ = owner_.service().on_open(shared_from_this(),
-                                      peer_of(hello, connection_.route().name()), hello);
+  core::Peer peer = peer_of(hello, connection_.route().name());
+  if (peer.role == Role::limited) limited_ = {peer.account, owner_.true_time()};
+  session_ = owner_.service().on_open(shared_from_this(), std::move(peer), hello);
   respond();
 }
 
@@ -67,6 +68,7 @@ void ClientSocket::send(const protocol::ServerFrame& frame) {
   const auto* message = std::get_if<protocol::ServerMessage>(&frame);
   if (Checkers* checkers = owner_.checkers(); checkers != nullptr && message != nullptr)
     checkers->on_message(session_id_, *message);
+  if (limited_ && message != nullptr) owner_.note_message(*limited_, *message);
   connection_.send(to_client, {Packet::Kind::frame, encode(frame)});
 }
 

@@ -13,6 +13,12 @@ struct Checkers;
 class ClientSocket final : public serving::Transport,
                            public std::enable_shared_from_this<ClientSocket> {
  public:
+  // A limited account's session.
+  struct Limited {
+    std::string account;
+    Duration opened{};  // In true time.
+  };
+
   // What it needs of its process.
   class Owner {
    public:
@@ -21,6 +27,8 @@ class ClientSocket final : public serving::Transport,
     [[nodiscard]] virtual bool ended() const = 0;
     [[nodiscard]] virtual const std::optional<protocol::Members>& members() = 0;
     [[nodiscard]] virtual Checkers* checkers() = 0;  // It may have none.
+    [[nodiscard]] virtual Duration true_time() = 0;
+    virtual void note_message(const Limited& to, const protocol::ServerMessage& message) = 0;
     // Runs `body` on another thread, after the time that it takes to wake one.
     virtual void hand_over(Action body) = 0;
     // Runs it now, and counts its steps.
@@ -54,6 +62,7 @@ class ClientSocket final : public serving::Transport,
   std::deque<Packet> inbox_;  // The first is being taken.
   std::shared_ptr<serving::Session> session_;
   std::uint64_t session_id_ = 0;
+  std::optional<Limited> limited_;
   bool paused_ = false;  // Until the service is ready for the first.
   bool closed_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "model/remnant.hpp"
 #include "model/revision.hpp"
 
 namespace strake::sim {
@@ -54,6 +55,17 @@ void LockChecker::on_message(core::SessionId session, const protocol::ClientMess
     Fetch& asked = client.unanswered[client.sent] = {fetch->key};
     for (const protocol::PageRequest& page : fetch->pages) asked.objects.push_back(page.objects);
   }
+  if (const auto* commit = std::get_if<protocol::Commit>(&message.request); commit && on_commit)
+    on_commit(commit->sequence, locked_for(session, commit->key));
+}
+
+LockChecker::Locked LockChecker::locked_for(core::SessionId session, protocol::Key key) {
+  Locked locked = updates_[{session, key}].read;
+  for (const auto& [number, progress] : clients_[session].unseen) {
+    if (progress.key != key) continue;
+    for (const auto& [page, objects] : progress.read) locked[page].add(objects);
+  }
+  return locked;
 }
 
 void LockChecker::on_message(core::SessionId session, const protocol::ServerMessage& message) {
@@ -71,8 +83,10 @@ void LockChecker::on_message(core::SessionId session, const protocol::ServerMess
     if (asked.empty() || reply == nullptr) continue;
     Reliance& reliance = updates_[{session, asked.mapped().key}];
     // The server may have chosen the pages.
-    for (std::size_t i = 0; i < reply->pages.size(); ++i)
+    for (std::size_t i = 0; i < reply->pages.size(); ++i) {
+      if (Remnant::is_denial(reply->pages[i].content)) continue;
       reliance.read[reply->pages[i].page].add(asked.mapped().objects.at(i));
+    }
   }
 }
 

@@ -1,4 +1,5 @@
 #pragma once
+#include <functional>
 #include <map>
 #include <set>
 
@@ -15,6 +16,11 @@ namespace strake::sim {
 // It learns what clients rely on from the messages alone. See wait_checker.hpp for the waiters.
 class LockChecker {
  public:
+  using Locked = std::map<PageId, ObjectSet>;
+  // Is told of each commit as it arrives: its id's sequence, and all the reads that are locked for
+  // it or that it discloses.
+  std::function<void(std::uint64_t sequence, const Locked&)> on_commit;
+
   void on_message(core::SessionId session, const protocol::ClientMessage& message);
   void on_message(core::SessionId session, const protocol::ServerMessage& message);
   // What is wrong, if anything.
@@ -22,7 +28,7 @@ class LockChecker {
 
  private:
   struct Reliance {
-    std::map<PageId, ObjectSet> read;
+    Locked read;
     std::set<tree::KeyPrint> absent;
 
     [[nodiscard]] std::optional<std::string> breach(const core::Parts& core,
@@ -37,6 +43,8 @@ class LockChecker {
     std::multimap<protocol::MessageNumber, protocol::Progress> unseen;
     std::map<protocol::MessageNumber, Fetch> unanswered;
   };
+
+  [[nodiscard]] Locked locked_for(core::SessionId session, protocol::Key key);
 
   std::map<core::SessionId, Client> clients_;
   std::map<std::pair<core::SessionId, protocol::Key>, Reliance> updates_;

@@ -22,6 +22,7 @@ class Server {
   [[nodiscard]] bool maintained_since(Duration time) const {
     return serving() && process_->maintained_since(time);
   }
+  [[nodiscard]] ServerProcess& process() { return *process_; }
   [[nodiscard]] Store& store() { return process_->store(); }
   std::uint64_t take_longest_turn() { return process_->take_longest_turn(); }
   void change_accounts(AccountRecord record, std::function<void(Admission)> done) {

@@ -124,6 +124,7 @@ void ServerProcess::serve(bool on_standby) {
   if (options_.checks_locks) {
     if (const auto breach = check_owners(*store_)) end(Exit::halted, *breach);
     checkers_ = std::make_shared<Checkers>();
+    checkers_->locks.on_commit = options_.on_commit;
     options_.core.inspect = std::bind_front(&ServerProcess::check_locks, this);
   }
   if (const core::Settings& core = options_.core; core.lineage.generation != 0) {

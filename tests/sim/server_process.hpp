@@ -1,4 +1,6 @@
 #pragma once
+#include <map>
+
 #include "sim/client_socket.hpp"
 #include "store/commit/log_driver.hpp"
 #include "store/disk/disk.hpp"
@@ -32,6 +34,11 @@ struct ServerOptions {
   unsigned congestion = 0;
   std::function<std::unique_ptr<Follower>(ServerProcess&)> follower;
   serving::Job::Turn turn_at_disk = serving::Job::at_once;
+  // As in LockChecker, if it checks locks.
+  std::function<void(std::uint64_t, const std::map<PageId, ObjectSet>&)> on_commit;
+  // Is shown each message to a limited account.
+  std::function<void(const ClientSocket::Limited&, const Store&, const protocol::ServerMessage&)>
+      on_message_to_limited;
   bool checks_locks = false;  // After each event in the core. A breach halts the server.
 };
 
@@ -105,6 +112,11 @@ class ServerProcess : private serving::Host,
   Time now() override { return machine_.now(); }
   const std::optional<protocol::Members>& members() override { return members_; }
   Checkers* checkers() override { return checkers_.get(); }
+  Duration true_time() override { return scheduler_.now(); }
+  void note_message(const ClientSocket::Limited& to,
+                    const protocol::ServerMessage& message) override {
+    if (options_.on_message_to_limited) options_.on_message_to_limited(to, *store_, message);
+  }
 
   void free_service();
   void later(Duration delay, Action action);

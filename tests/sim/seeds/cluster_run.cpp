@@ -2,6 +2,7 @@
 #include "sim/seeds/cluster_saboteur.hpp"
 #include "sim/seeds/mirrors.hpp"
 #include "sim/seeds/run.hpp"
+#include "sim/seeds/subcontractors.hpp"
 #include "sim/seeds/trail_audit.hpp"
 #include "sim/seeds/vault.hpp"
 
@@ -87,6 +88,12 @@ class ClusterRun {
     job(database, worker);
   }
 
+  ServerProcess* serving_store() {
+    Node* const primary = cluster_.primary();
+    MemberStore* const store = primary != nullptr ? primary->process().store() : nullptr;
+    return store != nullptr && store->visible_commit() ? store : nullptr;
+  }
+
   void await_whole() {
     if (!scheduler_.wait_until([&] { return cluster_.whole(); }, longest_recovery)) {
       complain("with no fault in force, the cluster does not become whole:" + cluster_.describe());
@@ -99,6 +106,7 @@ class ClusterRun {
     for (Node& node : cluster_.nodes) node.slowest_disk_operation = plan_.slowest_disk;
     cluster_.slowest_route = plan_.slowest_route;
     for (unsigned i = 0; i < plan_.clients; ++i) crew_.hire();
+    subcontractors_.start();
     mirrors_.start();
     saboteur_.run();
     saboteur_.help_if_growing();
@@ -197,6 +205,8 @@ class ClusterRun {
   const std::ranges::take_view<std::ranges::ref_view<std::deque<Node>>> members_{
       cluster_.nodes, cluster::full_cluster};
   Workstation& auditor_ = world_.add_workstation("auditor");
+  Subcontractors subcontractors_{world_, crew_, plan_, cluster_.options,
+                                 [this] { return serving_store(); }};
   ClusterSaboteur saboteur_{cluster_, crew_, plan_};
   std::optional<Vault> vault_;
 };

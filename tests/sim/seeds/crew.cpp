@@ -26,7 +26,9 @@ history::Surroundings Crew::surroundings(Workstation& station) {
           .alive = [&] { return !station.dead; }};
 }
 
-void Crew::hire() {
+void Crew::hire() { hire(std::bind_front(&Crew::run_process, this)); }
+
+void Crew::hire(std::function<void(Workstation&)> job) {
   Dice& dice = world_.scheduler().dice();
   Workstation& station = world_.add_workstation(fmt::format("c{}", last_heard_.size() + 1));
   station.route.least_delay = 20us;
@@ -37,8 +39,9 @@ void Crew::hire() {
   living_.push_back(&station);
   ++busy_;
   ++running_;
-  world_.scheduler().spawn(station.machine, [this, &station] {
-    run_process(station);
+  world_.scheduler().spawn(station.machine, [this, &station, job = std::move(job)] {
+    job(station);
+    --busy_;
     --running_;
   });
 }
@@ -81,7 +84,6 @@ void Crew::run_process(Workstation& station) {
       --running_;
     });
   }
-  --busy_;
 }
 
 void Crew::run_thread(Workstation& station, Database& database, Database* reader,

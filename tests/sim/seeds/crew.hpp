@@ -12,6 +12,8 @@ class Crew {
 
   // Starts a process whose threads run random transactions until the plan's are used up.
   void hire();
+  // Starts one that runs `job` instead. That must return soon once there is no more work.
+  void hire(std::function<void(Workstation&)> job);
   void kill(Workstation& station);
   [[nodiscard]] const std::vector<Workstation*>& living() const { return living_; }
   [[nodiscard]] bool has_work() const { return left_ > 0; }
@@ -19,6 +21,10 @@ class Crew {
   // Faults have stopped. Once their effects must have passed, every thread makes some edits, all
   // of which must commit, and then its process exits. False if one hangs.
   [[nodiscard]] bool finish();
+
+  // Null if the work is over first.
+  [[nodiscard]] std::shared_ptr<Database> connect(Workstation& station,
+                                                  const client::Settings& settings);
 
   // A frozen server frees nothing, so its clients' silences end as it freezes, and what begins
   // then is forgotten as it thaws.
@@ -31,9 +37,6 @@ class Crew {
   const std::shared_ptr<MemoryKeeper> keeper = std::make_shared<MemoryKeeper>();
 
  private:
-  // Null if the work is over first.
-  [[nodiscard]] std::shared_ptr<Database> connect(Workstation& station,
-                                                  const client::Settings& settings);
   void run_process(Workstation& station);
   void run_thread(Workstation& station, Database& database, Database* reader, Duration timeout);
   void end_silence(history::Process process);

@@ -98,6 +98,7 @@ constexpr std::uint64_t first_seed_with_long_keys = 800;
 constexpr std::uint64_t first_seed_with_crates = 900;
 constexpr std::uint64_t first_seed_with_a_quarry = 1000;
 constexpr std::uint64_t first_seed_with_mirrors = 1000;
+constexpr std::uint64_t first_seed_with_limited_accounts = 1000;
 
 // A phantom needs a leaf to split or merge while an update that found a key absent there is open.
 void strain_index(Dice& dice, Plan& plan) {
@@ -183,6 +184,8 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
     plan.faults.push_back(Fault::crash_server);
   }
   if (seed >= first_seed_with_mirrors && seed % 5 == 2) add_mirrors(dice, plan);
+  if (seed >= first_seed_with_limited_accounts && seed % 7 == 3)
+    plan.subcontractors = calls.between(1, 3);
   // The shortest round trips are a fraction of the longest, so this makes some clients far.
   Dice spare = dice;
   vary(spare, plan.server.core.longest_bar, 10us, 4ms);

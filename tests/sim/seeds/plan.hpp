@@ -44,6 +44,7 @@ struct Plan {
   unsigned transactions = 0;         // In all, while faults last.
   bool reads_from_standbys = false;  // Each process then has a second connection.
   bool has_quarry = false;           // Extents are then handed out fast, and checkpoints are slow.
+  unsigned subcontractors = 0;       // Processes of limited accounts.
   unsigned mirrors = 0;              // Programs that follow the trail.
   Ending ending = Ending::none;
 

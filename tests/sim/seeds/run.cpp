@@ -5,6 +5,7 @@
 #include "sim/seeds/mirrors.hpp"
 #include "sim/seeds/quarry.hpp"
 #include "sim/seeds/saboteur.hpp"
+#include "sim/seeds/subcontractors.hpp"
 #include "sim/seeds/trail_audit.hpp"
 #include "sim/seeds/vault.hpp"
 
@@ -67,6 +68,7 @@ class Run {
     server_.slowest_disk_operation = plan_.slowest_disk;
     for (unsigned i = 0; i < plan_.clients; ++i) crew_.hire();
     if (plan_.has_quarry) start_quarry(world_, crew_);
+    subcontractors_.start();
     mirrors_.start();
     saboteur_.run();
     if (!crew_.finish()) complain("a client hangs though the faults are over");
@@ -218,6 +220,9 @@ class Run {
   Workstation& auditor_ = world_.add_workstation("auditor");
   Crew crew_{world_, plan_};
   Mirrors mirrors_{world_, crew_, plan_};
+  Subcontractors subcontractors_{world_, crew_, plan_, server_.options, [this] {
+                                   return server_.serving() ? &server_.process() : nullptr;
+                                 }};
   Saboteur saboteur_{world_, crew_, plan_};
   std::unique_ptr<SimDisk> old_disk_;
   history::History before_old_disk_;
