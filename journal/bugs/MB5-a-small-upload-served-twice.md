@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** After `OutcomeUnknown` the library does not know, so the program must ask for the outcome before it uses the upload again, as for any other write. One transaction may still use a small upload twice.
+**Left.** A later fix made the library ask for the outcome of a commit in doubt before it uses the upload again: see `UploadFault.MG4EvenIfTheProgramNeverLearnsOfThatCommit`. One transaction may still use a small upload twice.

@@ -34,7 +34,7 @@ Report::Report(Parts& core, Time now, Detail detail)
                {"reruns", core.reruns.total()},
                {"open_transactions", core.transactions.all().size()},
                {"locked_granules", core.transactions.locks().size()},
-               {"check_out_bytes", core.check_out_table.bytes()},
+               {"check_out_bytes", core.check_outs.bytes()},
                {"watches", core.watches.size()},
                {"watch_lapses", core.watches.lapses()},
                {"tracked_runs", core.copies.size()},

@@ -37,10 +37,8 @@ void break_check_out(const Target& target, std::uint64_t number, bool forget) {
   Database database(open_client(target, "strake check-out"));
   if (forget) {
     database.forget_check_out(number);
-    write_output(
-        fmt::format("Forgot check-out {}. Only the tool that took it, and saves that require it, "
-                    "will be told\n",
-                    number));
+    write_output(fmt::format(
+        "Forgot check-out {}. Its owner must check out again to save what it covered\n", number));
   } else {
     database.break_check_out(number);
     write_output(fmt::format("Broke check-out {}. Its owner's next save will be told\n", number));

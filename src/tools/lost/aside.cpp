@@ -127,7 +127,6 @@ void name_check_outs(const Page& page, Findings& findings) {
     }
     for (const FileId file : check_out.files)
       subjects.push_back(fmt::format("file {}", fmt::underlying(file)));
-    if (subjects.empty()) continue;  // It only marks a check-in.
     findings.push_back(
         {Fate::superseded,
          fmt::format(

@@ -3,7 +3,6 @@
 namespace strake::core {
 namespace {
 
-constexpr CheckOutSlot first_mark_slot = 1U << 24;
 constexpr std::int64_t most_marks = 4096;
 constexpr std::size_t most_unmarked = 4096;
 

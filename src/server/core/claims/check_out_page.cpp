@@ -18,20 +18,19 @@ ObjectId piece_at(CheckOutSlot slot, std::size_t offset) {
 
 }  // namespace
 
-void put_check_out(RedoBuilder& redo, CheckOutSlot slot, const CheckedOut& check_out) {
-  const Buffer encoded = encode(check_out);
-  for (std::size_t at = 0; at < encoded.size(); at += piece_bytes) {
+void replace_check_out(RedoBuilder& redo, CheckOutSlot slot, const CheckedOut* before,
+                       const CheckedOut* after) {
+  const Buffer encoded = after != nullptr ? encode(*after) : Buffer();
+  std::size_t at = 0;
+  for (; at < encoded.size(); at += piece_bytes) {
     redo.put(piece_at(slot, at), Kind::internal,
              encoded.bytes().subspan(at, std::min(piece_bytes, encoded.size() - at)));
   }
+  const std::size_t old_size = before != nullptr ? encoded_size(*before) : 0;
+  for (; at < old_size; at += piece_bytes) redo.erase(piece_at(slot, at));
 }
 
-void erase_check_out(RedoBuilder& redo, CheckOutSlot slot, const CheckedOut& check_out) {
-  const std::size_t size = encoded_size(check_out);
-  for (std::size_t at = 0; at < size; at += piece_bytes) redo.erase(piece_at(slot, at));
-}
-
-std::map<CheckOutSlot, CheckedOut> read_check_outs(const Page& page) {
+std::map<CheckOutSlot, CheckedOut> read_slots(const Page& page) {
   std::map<CheckOutSlot, std::vector<std::byte>> joined;
   for (const Object& piece : page.objects()) {
     std::vector<std::byte>& bytes = joined[piece.serial / serials_per_slot];
@@ -39,6 +38,12 @@ std::map<CheckOutSlot, CheckedOut> read_check_outs(const Page& page) {
   }
   std::map<CheckOutSlot, CheckedOut> found;
   for (const auto& [slot, bytes] : joined) found[slot] = decode<CheckedOut>(Bytes(bytes));
+  return found;
+}
+
+std::map<CheckOutSlot, CheckedOut> read_check_outs(const Page& page) {
+  auto found = read_slots(page);
+  found.erase(found.lower_bound(first_ended_slot), found.end());
   return found;
 }
 

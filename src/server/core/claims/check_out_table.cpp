@@ -75,10 +75,32 @@ CheckOutSlot CheckOutTable::slot_for(CheckOutNumber number) const {
   return slot != nullptr ? *slot : free_slots_.ranges().front().first;
 }
 
-bool CheckOutTable::has_room_for(const CheckedOut& wanted) const {
+bool CheckOutTable::has_room_for(const CheckedOut& wanted, std::size_t others) const {
   const std::size_t* held = find_in(bytes_by_account_, wanted.account);
-  return bytes_ + (held != nullptr ? *held : 0) + (2 * encoded_size(wanted)) <=
+  return bytes_ + others + (held != nullptr ? *held : 0) + (2 * encoded_size(wanted)) <=
          limits::check_out_bytes;
+}
+
+CheckOutTable::Covering CheckOutTable::on_page(PageId page) const {
+  Covering found;
+  const InFile* file = space_.exists(extent_of(page)) ? find_in(files_, file_of(page)) : nullptr;
+  if (file == nullptr) return found;
+  if (const auto* parts = find_in(pages_, page)) {
+    for (const auto& [slot, part] : *parts) found.emplace_back(entries_.at(slot).get(), part);
+  }
+  for (const CheckOutSlot slot : file->whole) {
+    found.emplace_back(entries_.at(slot).get(), ObjectSet::all());
+  }
+  return found;
+}
+
+std::vector<const CheckedOut*> CheckOutTable::in_file(FileId file) const {
+  std::vector<const CheckedOut*> found;
+  if (const InFile* slots = find_in(files_, file)) {
+    for (const CheckOutSlot slot : slots->whole) found.push_back(entries_.at(slot).get());
+    for (const auto& [slot, object] : slots->parts) found.push_back(entries_.at(slot).get());
+  }
+  return found;
 }
 
 std::optional<Failure> CheckOutTable::obstacle(SessionId session, PageId page,

@@ -34,7 +34,13 @@ class CheckOutTable {
   // The one that it has, or else a free one.
   [[nodiscard]] CheckOutSlot slot_for(CheckOutNumber number) const;
   // Nothing is taken back to make room, so an account may hold only as much as it leaves free.
-  [[nodiscard]] bool has_room_for(const CheckedOut& wanted) const;
+  // `others` is what else is stored with them.
+  [[nodiscard]] bool has_room_for(const CheckedOut& wanted, std::size_t others) const;
+  // Each that covers anything on the page, with what it covers there.
+  using Covering = std::vector<std::pair<const CheckedOut*, ObjectSet>>;
+  [[nodiscard]] Covering on_page(PageId page) const;
+  // Each that covers anything in the file.
+  [[nodiscard]] std::vector<const CheckedOut*> in_file(FileId file) const;
 
   // Why the session may not write or claim the objects. It takes two lookups.
   [[nodiscard]] std::optional<Failure> obstacle(SessionId session, PageId page,

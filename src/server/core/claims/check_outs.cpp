@@ -105,7 +105,7 @@ Page page_left_by(const PageRedo& replacement) {
 
 // Throws Malformed or Corrupt.
 std::map<CheckOutSlot, CheckedOut> sound_check_outs(const Page& page, const SpaceMap& space) {
-  auto found = read_check_outs(page);
+  auto found = read_slots(page);
   HashSet<CheckOutNumber> numbers;
   for (const auto& [slot, check_out] : found) {
     if (!std::ranges::all_of(check_out.objects, &protocol::ObjectRun::is_sound) ||
@@ -166,6 +166,7 @@ void CheckOuts::recover() {
 void CheckOuts::load(const Page& page) {
   auto found = sound_check_outs(page, space_);
   check_ins_.load(found);
+  ended_.load(found);
   while (!table_.empty()) table_.erase(table_.all().begin()->first);
   for (auto& [slot, check_out] : found) table_.insert(slot, std::move(check_out));
   unreadable_.reset();
@@ -223,7 +224,7 @@ std::optional<Ruling> CheckOuts::rule_on(Transaction& transaction,
   Transaction::CheckOuts* const own = transaction.check_outs.get();
   const PageRedo* replacement =
       own != nullptr && own->terms.change ? nullptr : replacement_in(transaction);
-  if (own == nullptr && replacement == nullptr) return std::nullopt;
+  if (own == nullptr && replacement == nullptr && ended_.empty()) return std::nullopt;
 
   const Session& session = *sessions_.find(transaction.session);
   if (replacement != nullptr && !may_replace(session, *replacement, space_)) {
@@ -235,11 +236,11 @@ std::optional<Ruling> CheckOuts::rule_on(Transaction& transaction,
         "the server still knows its check-outs, so none need be given up; check anything "
         "out or in, which mends their page, and run this again"};
   }
-  if (own == nullptr) return std::nullopt;
-  if (auto failure = unmet(session, own->terms)) return std::move(*failure);
-  const auto& change = own->terms.change;
-  if (!change) return std::nullopt;
+  if (auto failure = own != nullptr ? unmet(session, own->terms) : std::nullopt) return *failure;
+  if (own == nullptr || !own->terms.change) return ended_.obstacle(session, transaction);
 
+  const auto& change = own->terms.change;
+  if (const auto* in = std::get_if<protocol::CheckIn>(&*change)) ended_.excuse(session, in->number);
   After& after = own->after;
   auto failure = std::visit([&](const auto& any) { return plan(session, any, after); }, *change);
   if (failure) return std::move(*failure);
@@ -253,11 +254,15 @@ std::optional<Ruling> CheckOuts::rule_on(Transaction& transaction,
 Admission CheckOuts::admit(Transaction& transaction,
                            const protocol::CheckOutTerms::Change& change) {
   Transaction::CheckOuts& own = *transaction.check_outs;
-  own.marked = leaves_a_mark(change, transaction.session);
+  const bool is_sound = is_sound_check_in(change, table_);
+  own.marked = is_sound && !is_taker(number_in(change), transaction.session);
+  admitted_ = edits_for(change, *sessions_.find(transaction.session));
   std::vector<Redo> parts{redo_for(change, own.marked, own.after)};
   const Purpose purpose{.note_bytes = transaction.note.size()};
   Admission admission = store_.admit(parts, purpose);
-  if (admission == Admission::disk_full && std::exchange(own.marked, false)) {
+  if (admission == Admission::disk_full && is_sound && (own.marked || !admitted_.empty())) {
+    own.marked = false;
+    admitted_.clear();
     parts = {redo_for(change, own.marked, own.after)};  // A mere erase goes on.
     admission = store_.admit(parts, purpose);
   }
@@ -285,6 +290,10 @@ void CheckOuts::on_logged(Transaction& transaction, CommitNumber commit) {
     if (table_.find(number) == nullptr) takers_[number] = transaction.session;
     if (table_.find(number) != nullptr) table_.erase(slot);
     if (own->after) table_.insert(slot, std::move(*own->after));
+    ended_.apply(std::exchange(admitted_, {}));
+    if (std::holds_alternative<protocol::CheckIn>(*own->terms.change)) {
+      ended_.excuse(*sessions_.find(transaction.session), number);
+    }
     table_.note_change(number, commit);
   } else if (const PageRedo* replacement = replacement_in(transaction)) {
     load(page_left_by(*replacement));
@@ -342,7 +351,7 @@ std::optional<Failure> CheckOuts::lost_among(std::span<const CheckOutNumber> rel
 std::optional<Failure> CheckOuts::plan(const Session& session, const protocol::TakeCheckOut& take,
                                        After& after) const {
   if (!may_write(session.peer.role)) return read_only_account();
-  if (table_.find(take.number) != nullptr) {
+  if (table_.find(take.number) != nullptr || ended_.contains(take.number)) {
     return Failure{Cause::conflict, "another check-out has drawn the same number; run this again"};
   }
   if (!take.files_read && !surely_exist(take.files)) {
@@ -381,7 +390,7 @@ std::optional<Failure> CheckOuts::obstacle(const Session& session, const Checked
     return other == nullptr || other->peer.account != wanted.account;
   };
   if (auto failure = claims_.obstacle(is_rival, std::cref(coverage))) return failure;
-  if (table_.has_room_for(wanted)) return std::nullopt;
+  if (table_.has_room_for(wanted, ended_.bytes())) return std::nullopt;
   return Failure{Cause::limit_exceeded,
                  "this account has its share of the server's room for check-outs; check some in, "
                  "or check out whole files instead"};
@@ -416,30 +425,46 @@ Failure CheckOuts::no_such(CheckOutNumber number) const {
                            number)});
 }
 
-bool CheckOuts::leaves_a_mark(const protocol::CheckOutTerms::Change& change,
-                              SessionId session) const {
-  const SessionId* taker = find_in(takers_, number_in(change));
-  return is_sound_check_in(change, table_) && (taker == nullptr || *taker != session);
+bool CheckOuts::is_taker(CheckOutNumber number, SessionId session) const {
+  const SessionId* taker = find_in(takers_, number);
+  return taker != nullptr && *taker == session;
+}
+
+EndedCheckOuts::Edits CheckOuts::edits_for(const protocol::CheckOutTerms::Change& change,
+                                           const Session& session) const {
+  if (std::holds_alternative<protocol::TakeCheckOut>(change)) return {};
+  const CheckedOut& going = *table_.find(number_in(change));
+  if (const auto* order = std::get_if<protocol::BreakCheckOut>(&change)) {
+    if (!order->forget) return {};
+    EndedCheckOuts::Edits edits = ended_.keeping(going, session.peer.account);
+    if (const auto accounts = store_.accounts()) ended_.drop_orphans(*accounts, edits);
+    return edits;
+  }
+  if (!going.broken_by) return ended_.superseded_by(going);
+  return is_taker(going.number, session.id) ? EndedCheckOuts::Edits() : ended_.keeping(going, {});
 }
 
 Redo CheckOuts::redo_for(const protocol::CheckOutTerms::Change& change, bool marked,
                          const After& after) const {
   const CheckOutNumber number = number_in(change);
-  const CheckOutSlot slot = table_.slot_for(number);
+  const CheckOutSlot own_slot = table_.slot_for(number);
+  const bool rewrites = store_.is_damaged(check_out_page);  // Memory has all that it has lost.
   RedoBuilder redo;
-  std::map<CheckOutSlot, const CheckedOut*> to_put;
-  if (store_.is_damaged(check_out_page)) {  // The table has all that the page has lost.
+  std::map<CheckOutSlot, const CheckedOut*> slots;
+  if (rewrites) {
     redo.clear(check_out_page);
-    for (const auto& [other, check_out] : table_.all()) to_put[other] = check_out.get();
-    for (const auto& [other, mark] : check_ins_.marks()) to_put[other] = &mark;
-    to_put.erase(slot);
-  } else if (!after) {
-    erase_check_out(redo, slot, *table_.find(number));
+    slots = ended_.all();
+    for (const auto& [slot, check_out] : table_.all()) slots[slot] = check_out.get();
+    for (const auto& [slot, mark] : check_ins_.marks()) slots[slot] = &mark;
   }
-  if (after) to_put[slot] = &*after;
+  slots[own_slot] = after ? &*after : nullptr;
+  for (const auto& [slot, ended] : admitted_) slots[slot] = ended ? &*ended : nullptr;
   const auto [mark_slot, new_mark] = check_ins_.next_mark(number);
-  if (marked) to_put[mark_slot] = &new_mark;
-  for (const auto& [place, check_out] : to_put) put_check_out(redo, place, *check_out);
+  if (marked) slots[mark_slot] = &new_mark;
+  for (const auto& [slot, check_out] : slots) {
+    const CheckedOut* before = slot == own_slot ? table_.find(number) : ended_.at(slot);
+    replace_check_out(redo, slot, rewrites ? nullptr : before, check_out);
+  }
   return redo.finish();
 }
 

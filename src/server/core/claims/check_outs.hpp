@@ -2,6 +2,7 @@
 #include "core/claims/check_ins.hpp"
 #include "core/claims/check_out_table.hpp"
 #include "core/claims/claim_table.hpp"
+#include "core/claims/ended_check_outs.hpp"
 #include "core/transactions/transaction.hpp"
 
 namespace strake::core {
@@ -32,6 +33,8 @@ class CheckOuts {
   void on_logged(Transaction& transaction, CommitNumber commit);
   // Why the check-outs are not known. It tries to read them again first.
   [[nodiscard]] std::optional<Failure> why_unknown();
+  // As stored, with what is kept of those that have ended.
+  [[nodiscard]] std::size_t bytes() const { return table_.bytes() + ended_.bytes(); }
 
  private:
   void load(const Page& page);
@@ -56,8 +59,9 @@ class CheckOuts {
                                                 const CheckedOut& wanted) const;
   [[nodiscard]] bool surely_exist(std::span<const FileId> files) const;
   [[nodiscard]] Failure no_such(CheckOutNumber number) const;
-  [[nodiscard]] bool leaves_a_mark(const protocol::CheckOutTerms::Change& change,
-                                   SessionId session) const;
+  [[nodiscard]] bool is_taker(CheckOutNumber number, SessionId session) const;
+  [[nodiscard]] EndedCheckOuts::Edits edits_for(const protocol::CheckOutTerms::Change& change,
+                                                const Session& session) const;
   [[nodiscard]] Redo redo_for(const protocol::CheckOutTerms::Change& change, bool marked,
                               const After& after) const;
 
@@ -70,6 +74,8 @@ class CheckOuts {
   PageChecks listing_page_checks_;
   HashSet<FileId> dropped_files_;  // Since the start. The forced catalogue may still list them.
   CheckIns check_ins_;
+  EndedCheckOuts ended_{table_, space_};
+  EndedCheckOuts::Edits admitted_;             // With the change that was last ruled on.
   HashMap<CheckOutNumber, SessionId> takers_;  // Of those that were taken since the start.
 };
 
