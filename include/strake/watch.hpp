@@ -79,6 +79,7 @@ class Watch {
 
  private:
   friend class Database;
+  friend class client::Watcher;
   explicit Watch(std::unique_ptr<client::Watcher> watcher);
 
   std::unique_ptr<client::Watcher> watcher_;

@@ -1,5 +1,6 @@
 #include "native/watch.hpp"
 
+#include "engine/watcher.hpp"
 #include "native/convert.hpp"
 
 namespace strake::python {
@@ -28,10 +29,7 @@ py::object to_news(const News& news) {
 // even if it then throws.
 void await_news(PyWatch& self, std::chrono::milliseconds wait, News& news) {
   const auto watch = self.try_hold();
-  if (watch.value == nullptr) return;
-  if (self.undelivered.empty()) return call([&] { news = watch->next(std::min(wait, 20ms)); });
-  news = std::move(self.undelivered.front());
-  self.undelivered.pop_front();
+  if (watch.value != nullptr) call([&] { news = watch->next(std::min(wait, 20ms)); });
 }
 
 // With no `wait`, it waits for news, and ends an iteration if the watch is closed first.
@@ -53,12 +51,16 @@ py::object next_news(PyWatch& self, std::optional<std::chrono::milliseconds> wai
     run_signal_handlers();
     return result;
   } catch (const std::exception&) {
-    if (news) self.undelivered.push_front(std::move(news));
+    if (news) self.put_back(std::move(news));
     throw;
   }
 }
 
 }  // namespace
+
+void PyWatch::put_back(News news) {
+  if (!closed()) client::Watcher::put_back(*static_cast<Watch*>(value().get()), std::move(news));
+}
 
 void define_watch(py::module_& module) {
   closable<PyWatch>(module, "Watch")

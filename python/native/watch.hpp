@@ -1,6 +1,4 @@
 #pragma once
-#include <deque>
-
 #include <strake/watch.hpp>
 
 #include "native/handle.hpp"
@@ -10,8 +8,8 @@ namespace strake::python {
 struct PyWatch : Handle<Watch> {
   explicit PyWatch(Watch watch) : Handle(std::move(watch), "watch") {}
 
-  // News that an exception kept from the script. Guarded by the interpreter's lock.
-  std::deque<News> undelivered;
+  // For news that an exception kept from the script.
+  void put_back(News news);
 };
 
 void define_watch(py::module_& module);

@@ -5,6 +5,7 @@ import functools
 import itertools
 import json
 import os
+import select
 import signal
 import sys
 import threading
@@ -29,6 +30,21 @@ class LateSignals(ServerTest):
             with self.assertRaises(TimeoutError), signal_at_first_wait(give_up):
                 wait()
             self.assertEqual([change.object for change in watch.next(10).changes], [self.bolt])
+
+    def test_news_that_is_kept_makes_the_descriptor_readable(self):
+        def give_up(*_):
+            self.db.update(lambda tx: tx.write(self.bolt, b"new"))
+            self.assertTrue(witness.next(HANG_TIME))
+            raise TimeoutError
+
+        db = self.connect()
+        watch, witness = db.watch(self.bolt), db.watch(self.bolt)
+        watch.fileno()
+        with self.assertRaises(TimeoutError), signal_at_first_wait(give_up):
+            watch.next(HANG_TIME)
+        self.assertTrue(select.select([watch], [], [], 0)[0])
+        self.assertTrue(watch.next())
+        self.assertFalse(select.select([watch], [], [], 0)[0])
 
     def test_w18_each_way_to_commit_gives_its_id(self):
         def give_up(*_):

@@ -60,11 +60,25 @@ News Watcher::next(Duration wait) {
   Client::Lock lock(client_->mutex_);
   const Waiters::Condition has_news = [this]() STRAKE_REQUIRES(client_mutex) { return has_work(); };
   for (const Time until = client_->now() + wait;; client_->wait(lock, until, has_news)) {
-    News news = poll();
-    news.position = told_;
+    News news;
+    if (put_back_.empty()) {
+      news = poll();
+      news.position = told_;
+    } else {
+      news = std::move(put_back_.back());
+      put_back_.pop_back();
+    }
     mind_bell();
     if (news || client_->over(until)) return news;
   }
+}
+
+void Watcher::put_back(Watch& watch, News news) {
+  Watcher& own = *watch.watcher_;
+  const Client::Lock lock(own.client_->mutex_);
+  if (own.client_->disowned_) return;  // The bell is the parent's.
+  own.put_back_.push_back(std::move(news));
+  own.mind_bell();
 }
 
 void Watcher::attach(std::unique_ptr<Bell> bell) {
@@ -88,7 +102,7 @@ void Watcher::mind_bell() {
 // Whether poll() would do more than return no news.
 bool Watcher::has_work() const {
   const auto& current = client_->current_;
-  if (!current && client_->barred()) return true;
+  if (!put_back_.empty() || (!current && client_->barred())) return true;
   if (subscribing_) return subscribing_->done();
   if (listing_) return listing_->done();
   if (source_ != Source::feed) return current.has_value();

@@ -22,6 +22,9 @@ class Watcher {
   ~Watcher();
 
   [[nodiscard]] News next(Duration wait);
+  // For a binding that could not hand the news to its program. The watch gives it next. Any thread
+  // may call this.
+  static void put_back(Watch& watch, News news);
 
   // From now on the bell rings for as long as next() has something to do.
   void attach(std::unique_ptr<Bell> bell);
@@ -61,7 +64,8 @@ class Watcher {
   const std::shared_ptr<Feed> feed_ = std::make_shared<Feed>();  // Guarded by the client's mutex.
   std::uint64_t restores_ = 0;  // Tells the history that the feed is of.
   std::unique_ptr<Bell> bell_;
-  bool ringing_ = false;  // Guarded by the client's mutex.
+  std::vector<News> put_back_;  // The next is last. Guarded by the client's mutex.
+  bool ringing_ = false;        // Guarded by the client's mutex.
 };
 
 }  // namespace strake::client
