@@ -1,5 +1,6 @@
 """A cache that outlasts its connection."""
 
+import ctypes
 import os
 import tempfile
 from pathlib import Path
@@ -30,6 +31,19 @@ class CacheFolderTest(ServerTest):
         self.assertLess(self.start_tool(), self.first / 50)
         (file,) = self.folder.iterdir()
         self.assertEqual([path.stat().st_mode & 0o077 for path in (file, self.folder)], [0, 0])
+
+    def test_the_file_is_private_from_its_creation(self):
+        attributes_changed = 4  # Of inotify(7).
+        libc = ctypes.CDLL(None)
+        with open(libc.inotify_init1(os.O_NONBLOCK), "rb", buffering=0) as events:
+            next(self.folder.iterdir()).unlink()
+            watched = libc.inotify_add_watch(
+                events.fileno(), bytes(self.folder), attributes_changed
+            )
+            self.assertGreater(watched, 0)
+            self.start_tool()
+            self.assertIsNone(events.read(4096), "its mode was set only afterwards")
+        self.assertEqual(next(self.folder.iterdir()).stat().st_mode & 0o077, 0)
 
     def test_damage_costs_only_time(self):
         (file,) = self.folder.iterdir()

@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 #include <strake/errors.hpp>
 
+#include "api/private_file.hpp"
 #include "base/codec.hpp"
 #include "model/limits.hpp"
 #include "net/crypto.hpp"
@@ -99,21 +100,20 @@ void CacheFile::save(const client::StoredCache& cache) noexcept try {
 }
 
 bool CacheFile::write(const fs::path& draft, const client::StoredCache& cache) const {
-  std::ofstream file(draft, std::ios::binary);
-  std::error_code error;  // Some file systems have no permissions.
-  fs::permissions(draft, fs::perms::owner_read | fs::perms::owner_write, error);
+  OpenFile file = create_private_file(draft);
+  if (!file) return false;
+  bool whole = true;
   std::uint64_t seed = seed_;
   const auto add = [&](const auto& record) {
     const Buffer bytes = encode(record);
     seed = XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
     const Buffer header = encode(CacheRecordHeader{seed, static_cast<std::uint32_t>(bytes.size())});
     for (const Bytes piece : {header.bytes(), bytes.bytes()})
-      file.write(reinterpret_cast<const char*>(piece.data()), std::ssize(piece));
+      whole = whole && std::fwrite(piece.data(), 1, piece.size(), file.get()) == piece.size();
   };
   add(cache.state);
   for (const client::StoredCopy& copy : cache.copies) add(copy);
-  file.close();
-  return file.good();
+  return whole && std::fflush(file.get()) == 0;
 }
 
 // A process that was killed as it saved has left them.
