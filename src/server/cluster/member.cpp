@@ -70,7 +70,7 @@ void Member::on_no_store(const std::exception_ptr& error, Time now) {
   State& state = *state_;
   state.trusted = false;
   state.left_for = Trouble::none;
-  state.keeper.on_no_store(error);
+  state.keeper.on_no_store(error, now);
   state.advance(now);
 }
 

@@ -25,7 +25,9 @@ void StoreKeeper::advance(Time now) {
     copied_ = copy_->stage() == CopyReceiver::Stage::complete;
     if (copied_) phase_ = Phase::to_open;
   }
+  if (phase_ == Phase::absent && !copy_ && now >= reopen_at_) phase_ = Phase::to_open;
   if (phase_ == Phase::to_open && parts_.is_saved()) {
+    reopen_at_ = never;
     copy_.reset();
     phase_ = Phase::opening;
     how_.in_doubt = is_lasting(parts_.saved.doubt);
@@ -135,6 +137,7 @@ bool StoreKeeper::on_opened(Store& store) {
   phase_ = Phase::open;
   how_ = {};
   mended_in_vain_ = false;
+  before_reopening_ = {};
   if (!is_lasting(parts_.membership.doubt)) parts_.membership.doubt.clear();
   failed_source_.clear();
   lacked_room_ = false;
@@ -145,7 +148,7 @@ bool StoreKeeper::on_opened(Store& store) {
   return store.replica().log().progress().forced.address >= last_forced_.address;
 }
 
-void StoreKeeper::on_no_store(const std::exception_ptr& error) {
+void StoreKeeper::on_no_store(const std::exception_ptr& error, Time now) {
   check(phase_ == Phase::opening, "a store is looked for when asked for");
   phase_ = Phase::absent;
   try {
@@ -158,9 +161,21 @@ void StoreKeeper::on_no_store(const std::exception_ptr& error) {
     phase_ = Phase::to_open;
   } catch (const DamagedLog& damage) {
     on_damaged_log(damage);
+  } catch (const UnreadableJournal& failure) {
+    doubt_until_opened(failure.what());
+    plan_another_opening(now);
   } catch (const Corrupt& damage) {
     doubt_until_opened(damage.what());
   }
+}
+
+// The first comes before any copy, which costs far more.
+void StoreKeeper::plan_another_opening(Time now) {
+  constexpr int most_rests = 32;
+  const Duration rest = parts_.settings.copy_retry;
+  if (before_reopening_ == Duration()) next_copy_ = std::max(next_copy_, now + 2 * rest);
+  before_reopening_ = std::clamp(2 * before_reopening_, rest, most_rests * rest);
+  reopen_at_ = now + before_reopening_;
 }
 
 void StoreKeeper::on_damaged_log(const DamagedLog& damage) {

@@ -64,7 +64,7 @@ class StoreKeeper {
 
   // Says whether its log is as good as when this process last had it open.
   [[nodiscard]] bool on_opened(Store& store);
-  void on_no_store(const std::exception_ptr& error);
+  void on_no_store(const std::exception_ptr& error, Time now);
   void on_closed();
   void on_unchecked_copy() { copied_ = true; }
   void on_copy_wanted(const Name& from, const CopyWanted& wanted, bool trusted, Time now);
@@ -88,6 +88,7 @@ class StoreKeeper {
   enum class Phase : std::uint8_t { to_open, opening, open, to_close, closing, mending, absent };
 
   void on_damaged_log(const DamagedLog& damage);
+  void plan_another_opening(Time now);
   [[nodiscard]] bool should_keep_end(Time now) const;
   void end_mending_if_over(Time now);
   void end_copy_if_failed(Time now);
@@ -105,6 +106,8 @@ class StoreKeeper {
   Name failed_source_;
   Time copy_began_;
   Time next_copy_ = Time::min();
+  Time reopen_at_ = never;  // A store that is absent only because its disk failed.
+  Duration before_reopening_{};
   bool lacked_room_ = false;  // For the last copy.
   bool copied_ = false;       // And not checked, so its next opening must do that.
   // When it was last open:

@@ -100,6 +100,41 @@ TEST_F(BadSector, InTheJournalCostsACopy) {
   EXPECT_EQ(copies(c), 1);
 }
 
+class PassingReadErrors : public ClusterStage {
+ protected:
+  void checkpoint() {
+    for (int i = 0; i < 60; ++i) write(q, std::string(1500, 'q'));
+    pass(10s);
+  }
+  static void start_failing_to_read_the_journal(Node& node, int failures) {
+    node.before_disk = [left = std::make_shared<int>(failures)](const SimDisk::Operation& it) {
+      return it.kind == SimDisk::Operation::Kind::read && it.name.starts_with("state/journal") &&
+             (*left)-- > 0;
+    };
+    node.start();
+  }
+};
+
+TEST_F(PassingReadErrors, TwoAtAStartCostNoCopy) {
+  checkpoint();
+  c.stop(Crash::kill);
+  start_failing_to_read_the_journal(c, 2);
+  pass(5s);
+  expect_recovery();
+  EXPECT_EQ(notes(c, "in doubt"), 1);
+  EXPECT_EQ(copies(c), 0);
+}
+
+TEST_F(PassingReadErrors, OnTwoMembersAtAColdStartNeedNoOperator) {
+  checkpoint();
+  for (Node* node : {&a, &b, &c}) node->stop(Crash::power_loss);
+  a.start();
+  for (Node* node : {&b, &c}) start_failing_to_read_the_journal(*node, 6);
+  pass(20s);
+  EXPECT_TRUE(cluster.whole());
+  EXPECT_EQ(copies(b) + copies(c), 0);
+}
+
 TEST_F(BadSector, InTheLogIsMended) {
   const std::uint64_t address = log_of(c).forced.address;
   write(p, "1");
