@@ -400,7 +400,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     const auto own = header(files[i]);
     if (const CommitNumber start = start_of(files[i], own); start > reached.number) {
       reader.reset();
-      if (rest_is_elsewhere() || is_unborn(files[i], own) ||
+      if (rest_is_elsewhere() || is_unborn(files[i], own, reached.number) ||
           was_passed_blank(files.subspan(i), reached.number))
         continue;
       report_gap(files.first(i + 1), reached.number, start);
@@ -452,14 +452,17 @@ void ArchiveReader::report_gap(std::span<const CommitNumber> files, CommitNumber
 }
 
 // Whether the file is just beginning, or a crash came before it had its header.
-bool ArchiveReader::is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own) const {
+bool ArchiveReader::is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own,
+                              CommitNumber reached) const {
   if (own) return false;
   if (end_ && end_->is_torn_write(file, 0)) return true;
   // The end is blank until the first file of this format has been forced.
   if (!has_end_file_ || file != files_.back()) return false;
   // Its name is later than the end foretells if a backup has passed one that the end never named.
-  if (end_ && (file <= end_->file_after ||
-               PrivateFile(folder_, archive_file_name(file), O_RDONLY).size() > block_size)) {
+  if (end_ && file <= end_->file_after) return false;
+  // It gets no commit until the end names it. So it can have one only if the end is out of date.
+  if (end_ && reached != end_->through.number &&
+      PrivateFile(folder_, archive_file_name(file), O_RDONLY).size() > block_size) {
     return false;
   }
   try {

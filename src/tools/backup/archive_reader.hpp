@@ -81,7 +81,8 @@ class ArchiveReader {
   [[nodiscard]] bool is_torn(std::span<const CommitNumber> files,
                              const std::optional<ArchiveFileReader>& reader, CommitNumber reached,
                              const Damage& damage) const;
-  [[nodiscard]] bool is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own) const;
+  [[nodiscard]] bool is_unborn(CommitNumber file, const std::optional<ArchiveHeader>& own,
+                               CommitNumber reached) const;
   [[nodiscard]] bool was_passed_blank(std::span<const CommitNumber> files,
                                       CommitNumber reached) const;
   [[nodiscard]] bool one_stands_alone(std::span<const CommitNumber> files,

@@ -146,10 +146,11 @@ TEST(ArchiveFailures, APowerCutThatTearsTheHeadersOfPassedFilesIsNoDamage) {
   }
 }
 
-TEST(ArchiveFailures, AFileThatIsJustBeginningAfterAPassedOneIsNoGap) {
+void cut_the_power_as_a_file_begins_after_a_passed_one(std::size_t extents) {
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     FailingArchive archive(seed);
+    archive.source.extents.resize(extents);
     archive.open();
     archive.writer->append(test::excerpt_after(0, 10));
     archive.source.epochs.push_back({101, 1});
@@ -169,6 +170,14 @@ TEST(ArchiveFailures, AFileThatIsJustBeginningAfterAPassedOneIsNoGap) {
     archive.frail.cut_power();
     EXPECT_NO_THROW(EXPECT_EQ(archive.restorable(), 1));
   }
+}
+
+TEST(ArchiveFailures, AFileThatIsJustBeginningAfterAPassedOneIsNoGap) {
+  cut_the_power_as_a_file_begins_after_a_passed_one(/*extents=*/1);
+}
+
+TEST(ArchiveFailures, NorIsOneThatBeginsWithManyBlocksOfExtents) {
+  cut_the_power_as_a_file_begins_after_a_passed_one(/*extents=*/2000);
 }
 
 TEST(ArchiveFailures, APowerCutThatTearsTheFirstHeaderIsNoDamage) {
