@@ -45,7 +45,7 @@ void PassedFileWatch::look(const Directory& folder, std::uint64_t history,
   if (!reading_.valid() || reading_.wait_for(patience) == std::future_status::timeout) return;
   const auto [passed, retry] = reading_.get();
   wanted_ |= !passed.complete;
-  due_ = retry;
+  if (policy_ == std::launch::async) due_ = retry;
   for (const auto& [readable, next_start] : passed.files) {
     const CommitId last = *readable.last;
     // Format 1 names no epoch, but the writer's database had all such commits, unless it was old.

@@ -58,6 +58,7 @@ void ArchiveSurvey::force_once(CommitNumber file) {
 
 template <class Read>
 auto ArchiveSurvey::read_sparingly(CommitNumber file, Read read) {
+  if (retries_ != std::launch::async) return read();
   const auto attempt = [read]() -> Attempt<decltype(read())> {
     const Time began = LeaseClock::now();
     try {

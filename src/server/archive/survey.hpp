@@ -17,9 +17,14 @@ class ArchiveSurvey {
 
   // last_gap() asks `goes_on` before each file, from the newest back, and may throw Interrupted.
   // What it has read is kept for the next call.
+  // Unless `retries` is async, it tries a file again at each call however slowly that fails.
   ArchiveSurvey(
-      Directory folder, std::uint64_t history, std::function<bool()> goes_on = [] { return true; })
-      : folder_(std::move(folder)), history_(history), goes_on_(std::move(goes_on)) {}
+      Directory folder, std::uint64_t history, std::function<bool()> goes_on = [] { return true; },
+      std::launch retries = std::launch::async)
+      : folder_(std::move(folder)),
+        history_(history),
+        goes_on_(std::move(goes_on)),
+        retries_(retries) {}
 
   // The commit that ends the last gap between commit `from` and the file `newest`.
   // Throws Error if it cannot tell. A writer may meanwhile have begun files up to `newest_by_now`.
@@ -55,6 +60,7 @@ class ArchiveSurvey {
   Directory folder_;
   std::uint64_t history_;
   std::function<bool()> goes_on_;
+  std::launch retries_;
   // What it has read, by each file's `after`.
   std::map<CommitNumber, ArchiveHeader> headers_;
   std::map<std::array<std::uint64_t, 3>, bool> joints_;  // Also by its size, and the next file's.

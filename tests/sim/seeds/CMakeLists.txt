@@ -1,5 +1,5 @@
 strake_library(strake_sim_seeds strake_sim_cluster strake_runtime strake_backup)
-foreach(call pwrite fsync fdatasync)  # For frail_folder.cpp.
+foreach(call pread pwrite fsync fdatasync)  # For frail_folder.cpp.
   target_link_options(strake_sim_seeds PUBLIC LINKER:--wrap=${call},--undefined=__wrap_${call})
 endforeach()
 

@@ -76,11 +76,13 @@ bool FrailFolder::on_force(int descriptor) {
   Node& node = node_of(descriptor);
   if (works) node.durable.resize(node.file.size());
   const auto durable = std::as_writable_bytes(std::span(node.durable));
+  inspecting_ = true;
   for (const std::uint64_t at : std::exchange(node.dirty, {})) {
     if (at >= durable.size() || (!works && dice_.percent(50))) continue;
     std::ignore =
         node.file.read(durable.subspan(at, std::min(block_size, durable.size() - at)), at);
   }
+  inspecting_ = false;
   return works;
 }
 
@@ -108,6 +110,7 @@ void FrailFolder::cut_power() {
     if (entry.is_directory()) folders.insert(entry.path());
   }
   const auto hook = std::exchange(before, nullptr);
+  const auto read_hook = std::exchange(before_read, nullptr);
   for (const fs::path& folder : folders) {
     Names newest = names_in(folder);
     Names durable = durable_names_[folder];
@@ -128,6 +131,7 @@ void FrailFolder::cut_power() {
                                 [&](const auto& name) { return name.second == &entry.second; });
   });
   before = hook;
+  before_read = read_hook;
 }
 
 }  // namespace strake::sim
@@ -139,6 +143,15 @@ extern "C" {
 
 ssize_t __real_pwrite(int file, const void* from, std::size_t size, off_t offset);
 int __real_fsync(int file);
+ssize_t __real_pread(int file, void* into, std::size_t size, off_t offset);
+
+ssize_t __wrap_pread(int file, void* into, std::size_t size, off_t offset) {
+  if (FrailFolder::current == nullptr || FrailFolder::current->on_read()) {
+    return __real_pread(file, into, size, offset);
+  }
+  errno = EIO;
+  return -1;
+}
 
 ssize_t __wrap_pwrite(int file, const void* from, std::size_t size, off_t offset) {
   if (FrailFolder::current == nullptr || FrailFolder::current->on_write(file, offset, size)) {

@@ -9,8 +9,8 @@
 namespace strake::sim {
 
 // A real, temporary folder that a simulated power cut can strike, for code that uses the file
-// system directly. The linker sends the program's writes and forces here, and no force reaches the
-// real disk. One may exist at a time, and must then hold all that the program writes.
+// system directly. The linker sends the program's reads, writes and forces here, and no force
+// reaches the real disk. One may exist at a time, and must then hold all that the program writes.
 class FrailFolder {
  public:
   explicit FrailFolder(Dice& dice);
@@ -26,10 +26,13 @@ class FrailFolder {
 
   // Runs before each write and force. It may wait; true fails the operation.
   std::function<bool(const SimDisk::Operation&)> before;
+  // Likewise before each read, but it must not wait.
+  std::function<bool()> before_read;
 
   // For the program's calls. They say whether the operation works.
   bool on_write(int descriptor, std::uint64_t offset, std::uint64_t size);
   bool on_force(int descriptor);
+  bool on_read() { return inspecting_ || !before_read || !before_read(); }
   static inline FrailFolder* current = nullptr;  // NOLINT: those calls have no other way to it.
 
  private:
@@ -46,6 +49,7 @@ class FrailFolder {
   [[nodiscard]] std::string remains_of(const Node& node);
 
   Dice& dice_;
+  bool inspecting_ = false;  // Its own reads never fail.
   std::filesystem::path path_;
   std::map<ino_t, Node> nodes_;
   std::map<std::filesystem::path, Names> durable_names_;  // By folder.

@@ -38,6 +38,8 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
       if (is_newest()) alarm_.rethrow_if_sounded();
     });
     archiver_.open_gate();
+    process_.store().tail().require_follower(vault_.required_);
+    gate_.insist(vault_.required_);
     note_promise(process_.store().newest().commit());
     process_.thread([this] {
       keep_backing_up();
@@ -48,6 +50,7 @@ class Vault::Run final : public Follower, private server::ArchiveGate::Clock {
   void await(CommitNumber forced) override {
     gate_.let_through(forced);
     note_promise(forced);
+    if (vault_.required_) vault_.confirmable_ = std::max(vault_.confirmable_, gate_.stored());
   }
 
   void leave() override {
@@ -127,10 +130,18 @@ Vault::Vault(Scheduler& scheduler, ServerOptions& options, Complain complain)
              .tail_bytes = scheduler_.dice().scale(4, 256) * block_size,
              .slow_work = std::launch::deferred},
       stall_odds_(scheduler_.dice().scale(100, 100'000)),
+      read_failure_odds_(scheduler_.dice().percent(50) ? scheduler_.dice().scale(20, 2000) : 0),
+      required_(scheduler_.dice().percent(40)),
       backup_interval_(scheduler_.dice().scale(300ms, 20s)),
       backups_(1) {
   Dice& dice = scheduler_.dice();
   spdlog::set_level(spdlog::level::off);
+  folder_.before_read = [this] {
+    if (!faults_last() || restoring_ || read_failure_odds_ == 0) return false;
+    const bool fails = scheduler_.dice().below(read_failure_odds_) == 0;
+    if (fails) scheduler_.trace("a read of the archive fails");
+    return fails;
+  };
   options_.store.kept_log_bytes = dice.percent(70) ? 1 << 30 : dice.scale(1 << 12, 1 << 20);
   options_.follower = [this](ServerProcess& process) {
     server::Archiver::Setup setup = setup_;
@@ -192,10 +203,16 @@ bool Vault::has_files() const {
       [](const auto& entry) { return entry.path().extension() == ".log"; });
 }
 
+bool Vault::faults_last() const {
+  return (cluster_ != nullptr ? cluster_->nodes.front().before_disk : server_->before_disk) !=
+         nullptr;
+}
+
 void Vault::maybe_stall() {
+  if (required_ && !faults_last()) return;  // It would be a fault for the auditor too.
   if (auditing_ || scheduler_.dice().below(stall_odds_) != 0) return;
   scheduler_.trace("the archive's disk stalls");
-  scheduler_.sleep(scheduler_.dice().scale(10ms, 3s));
+  scheduler_.sleep(scheduler_.dice().scale(10ms, required_ ? 8s : 3s));
 }
 
 bool Vault::on_members_operation(const SimDisk::Operation& operation) {
@@ -281,6 +298,7 @@ CommitNumber Vault::note_ends(const backup::ArchiveReader& archive) {
 void Vault::try_newest_backup() {
   for (Run* run : runs_) std::ignore = run->problems();
   Copy copy = backups_.at(promised_from_);
+  restoring_ = true;
   try {
     restore(copy);
   } catch (const Error& error) {
@@ -288,7 +306,12 @@ void Vault::try_newest_backup() {
       complain_(fmt::format("a restore fails: {}", error.what()));
     }
   }
+  restoring_ = false;
   const CommitNumber reached = copy.commit.number;
+  if (!has_gap_ && reached < confirmable_) {
+    complain_(fmt::format("a restore ends at commit {}, and a required archive let {} be confirmed",
+                          reached, confirmable_));
+  }
   scheduler_.trace("a restore reaches commit {}", reached);
   if (reached < promised_) {
     complain_(fmt::format("a restore ends at commit {}, and {} was confirmed with no problem",

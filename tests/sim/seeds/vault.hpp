@@ -35,6 +35,7 @@ class Vault {
 
   Vault(Scheduler& scheduler, ServerOptions& options, Complain complain);
   [[nodiscard]] bool has_files() const;
+  [[nodiscard]] bool faults_last() const;
   void maybe_stall();
   [[nodiscard]] bool on_members_operation(const SimDisk::Operation& operation);
   [[nodiscard]] static Copy copy_of(Store& store);
@@ -53,16 +54,20 @@ class Vault {
   FrailFolder folder_;
   server::Archiver::Setup setup_;
   std::uint64_t stall_odds_;
+  std::uint64_t read_failure_odds_;  // Zero for never.
+  bool required_;
   Duration backup_interval_;
 
   Run* run_ = nullptr;         // The newest, while it lasts.
   std::vector<Run*> runs_;     // A primary that has been replaced may have reported a gap too.
   std::optional<Term> reign_;  // Of that.
   bool auditing_ = false;
+  bool restoring_ = false;
   std::vector<Copy> backups_;
   // What was last let through while no problem was reported, and the newest backup then.
   CommitNumber promised_ = 0;
   std::size_t promised_from_ = 0;
+  CommitNumber confirmable_ = 0;  // If it is required. That holds whatever is reported.
   bool has_gap_ = false;
   std::map<CommitNumber, std::uint64_t> restored_;  // A checksum of each that a restore has given.
   std::set<std::pair<CommitNumber, std::uint64_t>> archived_;  // Where they ended, with the epoch.

@@ -24,7 +24,7 @@ void ArchiveSurveyor::interrupt(std::int64_t files) {
 
 void ArchiveSurveyor::begin_afresh(const Directory& folder, std::uint64_t history, bool has_moved) {
   interrupt(0);
-  survey_.emplace(folder, history, [this] { return files_left_-- > 0; });
+  survey_.emplace(folder, history, [this] { return files_left_-- > 0; }, slow_work_);
   if (has_moved) survey_->force_all();
 }
 
@@ -33,12 +33,12 @@ bool ArchiveSurveyor::glance(const Order& order) {
   return run(order);
 }
 
-void ArchiveSurveyor::survey(Order order, std::launch policy) {
+void ArchiveSurveyor::survey(Order order) {
   interrupt(std::numeric_limits<std::int64_t>::max());
-  if (policy != std::launch::async) return void(run(order));
+  if (slow_work_ != std::launch::async) return void(run(order));
   busy_ = true;
   try {
-    running_ = std::async(policy, [this, order = std::move(order)] {
+    running_ = std::async(slow_work_, [this, order = std::move(order)] {
       set_priority(Priority::background);
       run(order);
       busy_ = false;
@@ -75,7 +75,8 @@ std::optional<std::string> ArchiveSurveyor::find_problem(const Order& order) {
           "it; put back any files that were moved, or take a new backup",
           *gap);
     }
-    if (scrubs_) scrub_.look(order.folder, survey_->unread(), order.newest);
+    if (slow_work_ == std::launch::async)
+      scrub_.look(order.folder, survey_->unread(), order.newest);
     return std::nullopt;
   } catch (const std::exception& error) {
     return fmt::format("the archive may have a gap, as {}; take a new backup", error.what());

@@ -22,17 +22,19 @@ class ArchiveSurveyor {
     std::optional<CommitNumber> backup;  // Whose end waits for the result.
   };
 
-  // `newest_file` is called on that thread. Only with `scrubs` are whole files read.
-  ArchiveSurveyor(ArchiveGate& gate, std::function<CommitNumber()> newest_file, bool scrubs)
-      : gate_(gate), newest_file_(std::move(newest_file)), scrubs_(scrubs) {}
+  // `newest_file` is called on that thread. Unless `slow_work` is async there is none, so
+  // surveys are waited for, and read no whole files.
+  ArchiveSurveyor(ArchiveGate& gate, std::function<CommitNumber()> newest_file,
+                  std::launch slow_work)
+      : gate_(gate), newest_file_(std::move(newest_file)), slow_work_(slow_work) {}
   ArchiveSurveyor(const ArchiveSurveyor&) = delete;
   ArchiveSurveyor& operator=(const ArchiveSurveyor&) = delete;
   ~ArchiveSurveyor() { files_left_ = 0; }
 
   // Forgets what it has read. After a move, it forces every file.
   void begin_afresh(const Directory& folder, std::uint64_t history, bool has_moved);
-  // Both of these cut short any survey that is under way. This one waits unless `policy` is async.
-  void survey(Order order, std::launch policy);
+  // Both of these cut short any survey that is under way.
+  void survey(Order order);
   // This one looks only at the newest files, and says whether a restore needs no others.
   [[nodiscard]] bool glance(const Order& order);
   [[nodiscard]] bool is_busy() const { return busy_; }
@@ -48,7 +50,7 @@ class ArchiveSurveyor {
 
   ArchiveGate& gate_;
   const std::function<CommitNumber()> newest_file_;
-  const bool scrubs_;
+  const std::launch slow_work_;
   std::optional<ArchiveSurvey> survey_;
   ArchiveScrub scrub_;
   std::atomic<bool> busy_ = false;

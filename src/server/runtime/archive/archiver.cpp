@@ -341,7 +341,7 @@ bool Archiver::survey_if_due(bool last) {
                                .problem = std::move(problem),
                                .backup = std::exchange(unsurveyed_backup_, std::nullopt)};
   if (!waits) {
-    surveyor_.survey(std::move(order), setup_.slow_work);
+    surveyor_.survey(std::move(order));
   } else if (!surveyor_.glance(order)) {
     next_survey_ = Survey::soon;
   }

@@ -96,8 +96,7 @@ class Archiver {
   // It is odd while the writer may be beginning a file.
   std::atomic<std::uint64_t> writes_ = 0;
   std::atomic<CommitNumber> newest_file_ = 0;
-  ArchiveSurveyor surveyor_{gate_, [this] { return newest_file(); },
-                            setup_.slow_work == std::launch::async};
+  ArchiveSurveyor surveyor_{gate_, [this] { return newest_file(); }, setup_.slow_work};
 };
 
 // Runs an archiver on a thread, and opens its gate.
