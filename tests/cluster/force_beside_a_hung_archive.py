@@ -33,6 +33,21 @@ def test_even_with_anyway():
         raise AssertionError(f"it hung, and the folder is {state} a member's") from None
 
 
+def test_one_that_cannot_be_read_must_be_skipped():
+    cluster = Cluster().form("--archive", Path("archive").resolve())
+    cluster.put("part", "saved")
+    succeed(cluster.cli("backup", "backup"))
+    cluster.await_status(lambda status: not status["problems"])
+    last = cluster.primary()
+    for machine in last, *cluster.others(last):
+        machine.kill()
+    Path("archive").rename("away")
+    refused = cli("cluster", "force", last.folder)
+    assert refused.returncode != 0 and "archive skip" in refused.stderr, refused
+    succeed(cli("archive", "skip", last.folder))
+    succeed(cli("cluster", "force", last.folder))
+
+
 def test_without_it_the_folder_is_left_as_it_was():
     last = lose_all_but_one()
     before = (last.folder / "member").read_bytes()

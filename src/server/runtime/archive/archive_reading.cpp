@@ -89,6 +89,12 @@ std::optional<std::string> lack_shown_by_archive(const Folder& folder, std::uint
       std::ignore = read_archive(*place, FolderOutline::of(folder, history, std::move(log)));
   } catch (const ForeignArchive& proof) {
     return proof.what();
+  } catch (const DiskError& error) {
+    if (is_archive_skipped(folder.directory())) return std::nullopt;
+    return fmt::format(
+        "the archive cannot be read ({}). Mount it, or run `strake archive skip {}` if it is gone. "
+        "It may have commits that this folder lacks",
+        error.what(), folder.path().string());
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): a start reports it.
   }
   return std::nullopt;

@@ -32,7 +32,8 @@ void require_no_other_archive(const ArchivePlace& place, const Folder& folder);
 [[nodiscard]] std::optional<std::string> require_no_proof_in(const ArchivePlace& place,
                                                              const Folder& folder,
                                                              const Store& store);
-// Says what a stopped member's archive has that its log lacks. What cannot be read proves nothing.
+// Says what a stopped member's archive has that its log lacks, or that it cannot be read and has
+// not been skipped.
 [[nodiscard]] std::optional<std::string> lack_shown_by_archive(const Folder& folder,
                                                                std::uint64_t history,
                                                                LogOutline log);
