@@ -34,6 +34,26 @@ def test_in_a_cluster():
     cluster.await_whole()
 
 
+def test_under_a_member_that_is_starting():
+    cluster = Cluster().form("--archive", Path("archive").resolve())
+    cluster.put("part", "old")
+    succeed(cluster.cli("backup", "backup"))
+    cluster.await_status(lambda status: not status["problems"])
+    (standby := cluster.roles()[1]).stop()
+    empty_the_archive()
+    [history] = Path("lost").glob("*/")
+    Path("archive", history.name).mkdir()
+    take_the_commands_first_step()
+    standby.start()
+    cluster.await_sound_members()
+    cluster.await_problem(f"{standby.name} cannot find the archive")
+    cluster.await_same_commit()
+    assert not within(2, lambda: standby.process.poll() is not None), standby.log()
+    succeed(cli("archive", "set", cluster.primary().folder, "archive"))
+    cluster.await_whole()
+    assert standby.process.poll() is None
+
+
 def test_under_a_server_that_waits_for_it():
     (server := archived()).stop()
     empty_the_archive()

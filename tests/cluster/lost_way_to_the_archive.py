@@ -5,7 +5,7 @@ from pathlib import Path
 from machines import Cluster
 
 import strake
-from harness import HANG_TIME, UNAVAILABLE, Fault, succeed, within, without_anchors
+from harness import HANG_TIME, UNAVAILABLE, Fault, cli, succeed, within, without_anchors
 from operating import await_mark, part_in, restore
 
 INCOMPLETE = 23
@@ -59,6 +59,19 @@ def test_a_standby_that_gets_the_archive_back_marks_it_then():
         return done.returncode == INCOMPLETE or "Restored commit 2 " in done.stdout
 
     assert within(HANG_TIME, is_marked_or_whole)
+
+
+def test_a_standby_marks_one_that_the_cluster_has_left():
+    cluster, faults = with_a_faulty_primary()
+    for fault in faults.values():
+        fault.begin()
+    primary, standby, _ = cluster.roles()
+    assert cli("archive", "set", primary.folder, "second").returncode == INCOMPLETE
+    assert within(HANG_TIME, lambda: any(Path("second").glob("*/*.log")))
+    cluster.put("part", "confirmed")
+    faults[standby].end()
+    await_mark()
+    assert restore("restored").returncode == INCOMPLETE
 
 
 def test_a_cluster_that_requires_the_archive_confirms_no_commit_that_was_under_way():

@@ -56,9 +56,10 @@ def serve_instead(server, folder, *flags):
     server.start()
 
 
-def set_archive(folder, archive):
-    """Gives the flags that name it."""
-    succeed(cli("archive", "set", folder, archive))
+def set_archive(folder, archive, code=0):
+    """Gives the flags that name it. The exit code is 23 if the earlier one cannot be told."""
+    done = cli("archive", "set", folder, archive)
+    require(done.returncode == code, f"{done.args} to exit with {code}: {done.stderr}")
     return "--archive", Path(archive).absolute()
 
 

@@ -112,7 +112,7 @@ def test_a_stopped_archive_is_not_begun_again_on_its_mount_point():
     server = archived()
     server.stop()
     unmount()
-    succeed(cli("archive", "stop", server.folder))
+    assert cli("archive", "stop", server.folder).returncode == 23
     server.start()
     put(server, "unarchived")
     server.await_health("has been stopped")
@@ -124,8 +124,10 @@ def test_an_archive_that_hangs_can_be_stopped():
     server = archived(NOT_REQUIRED, launcher=fault.launcher)
     fault.begin()
     put(server, "behind")
-    succeed(cli("archive", "stop", server.folder))
+    assert cli("archive", "stop", server.folder).returncode == 23
     put(server, "unarchived")
+    server.await_health("does not know that it was left")
+    succeed(server.cli("backup", "later"))
     server.await_health()
 
 

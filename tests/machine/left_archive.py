@@ -78,10 +78,58 @@ def test_while_it_was_not_mounted():
     server.stop()
     Path("archive").rename("away")
     done = cli("archive", "stop", server.folder)
-    assert done.returncode == 0 and "has not been told" in done.stderr, done
+    assert done.returncode == INCOMPLETE and "has not been told" in done.stderr, done
     Path("away").rename("archive")
     serve_instead(server, server.folder)
     expect_to_be_called_short(server)
+
+
+def left_unmounted_for_another():
+    without_anchors()
+    server = archived()
+    Path("archive").rename("away")
+    assert cli("archive", "set", server.folder, "second").returncode == INCOMPLETE
+    assert within(HANG_TIME, lambda: "archive" in server.status())
+    put(server, "confirmed")
+    return server
+
+
+def test_once_it_is_mounted_again_however_late():
+    server = left_unmounted_for_another()
+    server.await_health("does not know that it was left")
+    serve_instead(server, server.folder)
+    server.await_health("does not know that it was left")
+    Path("away").rename("archive")
+    assert within(HANG_TIME, lambda: "that it was left" not in str(server.status()["problems"]))
+    assert restore("restored").returncode == INCOMPLETE
+
+
+def test_a_backup_ends_the_problem_of_one_that_is_gone():
+    server = left_unmounted_for_another()
+    server.await_health("does not know that it was left")
+    succeed(server.cli("backup", "later"))
+    server.await_health()
+
+
+def test_one_that_was_told_is_no_problem_when_it_goes():
+    server = archived()
+    server.stop()
+    succeed(cli("archive", "stop", server.folder))
+    shutil.rmtree("archive")
+    serve_instead(server, server.folder)
+    server.await_health()
+    assert not (server.folder / "archives-to-mark").exists()
+
+
+def test_if_its_mark_has_become_zeros():
+    without_anchors()
+    server = archived()
+    server.stop()
+    [mark] = Path("archive").glob("*/*.ahead")
+    mark.write_bytes(bytes(mark.stat().st_size))
+    assert restore("restored").returncode == INCOMPLETE
+    server.start()
+    assert within(HANG_TIME, lambda: "was behind" not in cli("verify", "archive").stdout)
 
 
 def test_in_a_later_history():

@@ -26,5 +26,5 @@ def test_after_a_second_restore():
     Path("new/lineage").unlink()  # As `cluster dissolve` of an earlier release leaves it.
     Path("new/generation").write_text(f"{time.time_ns() // 10**6}\n")
     Path("archive").rename("away")  # So that only the later one can tell.
-    flags = set_archive("new", "fresh")
+    flags = set_archive("new", "fresh", code=23)
     assert not starts_on(server, "new", *flags), "the discarded history is served"

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import strake
-from harness import HANG_TIME, UNAVAILABLE, Fault, Server, cli, succeed, within
+from harness import HANG_TIME, UNAVAILABLE, Fault, Server, cli, fill, small_disk, succeed, within
 from operating import archived, part_in, put, restore
 
 
@@ -95,6 +95,19 @@ def test_commits_go_on_from_a_skip_until_the_archive_has_caught_up():
     assert within(HANG_TIME, lambda: not link.read_text().endswith("skipped"))
     fault.begin()
     assert within(HANG_TIME, lambda: try_to_put(server, "refused").returncode != 0)
+
+
+def test_it_can_be_skipped_on_a_full_disk_and_is_then_required_again():
+    disk = small_disk("200m")
+    server = archived(folder=disk / "db")
+    server.stop()
+    fill(disk)
+    link = server.folder / "archive-link"
+    before = link.read_text()
+    done = cli("archive", "skip", server.folder)
+    assert done.returncode == 0 and link.read_text().endswith("skipped"), done
+    server.start()
+    assert within(HANG_TIME, lambda: link.read_text() == before)
 
 
 def test_a_setting_of_false_lets_commits_go_on():

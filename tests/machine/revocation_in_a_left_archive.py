@@ -21,6 +21,6 @@ def test_with_until():
         succeed(cli("user", "revoke", server.folder, "leaver"))
         server.stop()
         require(warns("first"), "the warning")
-        serve_instead(server, server.folder, *set_archive(server.folder, "another"))
+        serve_instead(server, server.folder, *set_archive(server.folder, "another", code=23))
         server.stop()
     assert warns("second"), "the revoked account is back, and the warning has gone"

@@ -27,6 +27,12 @@ def test_after_a_start():
     )
 
 
+def test_verify_reports_it_though_its_second_copy_is_sound():
+    server, _, _ = stop_with_damage()
+    done = cli("verify", server.folder)
+    assert done.returncode == 12 and "check-outs" in done.stderr, done
+
+
 def test_saves_go_on_and_the_page_is_mended():
     server, parts, free = stop_with_damage()
     server.start()

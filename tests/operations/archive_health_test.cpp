@@ -202,7 +202,7 @@ TEST_F(Archive, AC2TheOldFilesCanBeCopiedOverANewFolder) {
   server.stop();
   fs::rename(folder, old);
   const fs::path new_disk = scratch.path() / "new-disk";
-  server.set_archive(new_disk);
+  server.set_archive(new_disk, /*code=*/23);
   server.start();
   const CommitNumber last = write("new");
   ASSERT_TRUE(caught_up());
@@ -755,7 +755,8 @@ TEST_F(Archive, ANewHistoryWithoutItIsAProblemUntilItIsStopped) {
 
 TEST_F(EmptiedArchive, E5OnANewDiskRestoresWithTheOldOnesFiles) {
   const fs::path new_disk = scratch.path() / "new-disk";
-  server.set_archive(new_disk);
+  server.set_archive(new_disk, /*code=*/23);
+  fs::remove(server.folder() / "archives-to-mark");  // The old disk is gone for good.
   server.start();
   const CommitNumber last = write("on the new disk");
   EXPECT_TRUE(reports("gap"));

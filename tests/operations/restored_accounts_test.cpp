@@ -373,7 +373,7 @@ TEST_F(RestoredAccounts, AChangeSaysSoUntilTheServerHasReachedItsArchive) {
   EXPECT_THAT(add(server.folder(), "while-it-is-stopped"), unarchived);
   restart_with({});
   EXPECT_THAT(add(server.folder(), "while-it-is-left-out"), unarchived);
-  ASSERT_THAT(run_strake({"archive", "stop", server.folder()}), succeeds());
+  ASSERT_EQ(run_strake({"archive", "stop", server.folder()}).code, 23);
   add_account("with-no-archive");
   restart_with({"--archive", blocked});
   EXPECT_THAT(add(server.folder(), "after-no-archive"), unarchived);

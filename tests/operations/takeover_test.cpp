@@ -517,7 +517,7 @@ TEST_F(Takeover, MH4IsMadeByATrialWhoseFilesWereMovedIn) {
   ASSERT_THAT(run_at(server.url(), {"put", "note"}, "discarded"), succeeds());
   server.stop();
   fs::rename(target / history, archive / history);
-  later.set_archive(archive);
+  later.set_archive(archive, /*code=*/23);
   serve_later();
   later.stop();
   expect_refusal(server, halted, "went on as history " + history);

@@ -91,9 +91,9 @@ void ServerProcess::start_unchecked() {
   await_ready();
 }
 
-void ServerProcess::set_archive(const std::filesystem::path& archive) {
+void ServerProcess::set_archive(const std::filesystem::path& archive, int code) {
   const Ran set = run_strake({"archive", "set", folder(), archive});
-  if (set.code != 0) throw std::runtime_error(set.err);
+  if (set.code != code) throw std::runtime_error(set.err);
   set_flags({"--archive", archive});
 }
 

@@ -61,8 +61,9 @@ class ServerProcess {
   void start_waiting();
   // Likewise, and then takes the step that has it serve all the same.
   void start_unchecked();
-  // Runs `strake archive set`, and has later starts name that archive.
-  void set_archive(const std::filesystem::path& archive);
+  // Runs `strake archive set`, and has later starts name that archive. Its exit code is 23 if
+  // it cannot tell the earlier one.
+  void set_archive(const std::filesystem::path& archive, int code = 0);
   void await_ready();
   // As in a crash.
   void kill();

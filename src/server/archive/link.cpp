@@ -60,7 +60,12 @@ ArchiveLink read_link(const Directory& database) {
 void link_archive(const Directory& database, const std::filesystem::path& folder) {
   const std::string text = link_prefix(database) + folder.string() + '\0' +
                            std::filesystem::absolute(database.path()).string();
-  if (readable_link_text(database) != text) replace_file(database, archive_link_file, text);
+  const std::string found = readable_link_text(database);
+  if (found == text) return;
+  if (found != text + std::string(skipped)) return replace_file(database, archive_link_file, text);
+  const PrivateFile link(database, archive_link_file, O_WRONLY);
+  link.truncate(text.size());
+  link.force();
 }
 
 void check_link(const Directory& database) { std::ignore = link_text(database); }
@@ -77,12 +82,42 @@ void require_own_link(const Directory& database) {
 
 void skip_archive(const Directory& database) {
   const std::string text = readable_link_text(database);
-  if (!text.ends_with(skipped))
+  if (text.ends_with(skipped)) return;
+  try {
     replace_file(database, archive_link_file, text + std::string(skipped));
+  } catch (const DiskError&) {
+    if (text.empty()) throw;
+    const PrivateFile link(database, archive_link_file, O_WRONLY);  // A full disk allows this.
+    link.write(skipped, text.size());
+    link.force();
+  }
 }
 
 bool is_archive_skipped(const Directory& database) {
   return readable_link_text(database).ends_with(skipped);
+}
+
+// Each path ends with a zero.
+std::set<std::filesystem::path> unmarked_archives(const Directory& database) {
+  std::set<std::filesystem::path> paths;
+  if (!database.contains(unmarked_archives_file)) return paths;
+  std::istringstream fields(PrivateFile(database, unmarked_archives_file, O_RDONLY).read());
+  for (std::string path; std::getline(fields, path, '\0');) paths.insert(path);
+  return paths;
+}
+
+void list_as_unmarked(const Directory& database, const std::filesystem::path& archive,
+                      bool listed) {
+  std::set<std::filesystem::path> paths = unmarked_archives(database);
+  if (listed) {
+    paths.insert(archive);
+  } else if (paths.erase(archive) == 0) {
+    return;
+  }
+  if (paths.empty()) return void(database.remove(unmarked_archives_file));
+  std::string text;
+  for (const std::filesystem::path& path : paths) text += path.string() + '\0';
+  replace_file(database, unmarked_archives_file, text);
 }
 
 }  // namespace strake

@@ -1,5 +1,6 @@
 #pragma once
 #include <filesystem>
+#include <set>
 
 #include "store/disk/directory.hpp"
 
@@ -8,6 +9,7 @@
 namespace strake {
 
 inline constexpr const char* archive_link_file = "archive-link";
+inline constexpr const char* unmarked_archives_file = "archives-to-mark";
 
 struct ArchiveLink {
   std::filesystem::path archive;    // Empty if it is unknown.
@@ -27,5 +29,9 @@ void require_own_link(const Directory& database);
 // An operator's word that no start need wait, until the archive is linked again.
 void skip_archive(const Directory& database);
 [[nodiscard]] bool is_archive_skipped(const Directory& database);
+
+// Those that the database has left, or is about to, and that may not know it.
+[[nodiscard]] std::set<std::filesystem::path> unmarked_archives(const Directory& database);
+void list_as_unmarked(const Directory& database, const std::filesystem::path& archive, bool listed);
 
 }  // namespace strake

@@ -14,6 +14,12 @@ namespace {
 // That of a file whose first line found no room, though it had a commit to tell of.
 constexpr std::uint64_t unwritten_size = 1;
 
+// It has only zeros. A power cut or a lost block can leave that too, whatever the line was.
+bool is_unwritten(const PrivateFile& file) {
+  const std::string text = file.read();
+  return !text.empty() && text.find_first_not_of('\0') == std::string::npos;
+}
+
 // It fits in a sector, so a power cut cannot tear it.
 std::string line_of(const ArchiveMark& mark) {
   const std::string numbers =
@@ -24,7 +30,7 @@ std::string line_of(const ArchiveMark& mark) {
 std::optional<ArchiveMark> mark_in(const PrivateFile& file) {
   const std::string text = file.read();
   ArchiveMark mark;
-  if (text.find_first_not_of('\0') == std::string::npos) return mark;  // It was just being made.
+  if (text.empty()) return mark;  // It is just being made.
   std::istringstream(text) >> mark.commit >> mark.revision >> mark.feared;
   return text == line_of(mark) ? std::optional(mark) : std::nullopt;
 }
@@ -39,7 +45,7 @@ void ArchiveMark::raise(const ArchiveMark& to) {
 ArchiveMark ArchiveMark::read(const Directory& folder) {
   if (!folder.contains(file_name)) return {};
   const PrivateFile file(folder, file_name, O_RDONLY);
-  if (file.size() == unwritten_size) return {.feared = std::numeric_limits<CommitNumber>::max()};
+  if (is_unwritten(file)) return {.feared = std::numeric_limits<CommitNumber>::max()};
   for (int look = 0; look < 2; ++look) {  // One may overlap a write.
     if (const auto mark = mark_in(file)) return *mark;
   }

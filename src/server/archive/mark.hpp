@@ -16,6 +16,9 @@ struct ArchiveMark {
   bool operator==(const ArchiveMark&) const = default;
 
   void raise(const ArchiveMark& to);
+  [[nodiscard]] bool covers(const ArchiveMark& other) const {
+    return commit >= other.commit && revision >= other.revision && feared >= other.feared;
+  }
 
   // Blank if the history's folder has none. Throws Corrupt or DiskError.
   [[nodiscard]] static ArchiveMark read(const Directory& folder);

@@ -143,7 +143,9 @@ std::vector<std::string> Folder::own_files() {
   std::vector<std::string> names{
       accounts_file,   newest_accounts_file, upgraded_file,           behind_file,
       superseded_file, archive_link_file,    ArchiveState::file_name, MemberFile::name};
-  names.insert(names.end(), {last_backup_file, draft_of(last_backup_file)});
+  for (const char* name : {last_backup_file, unmarked_archives_file}) {
+    names.insert(names.end(), {name, draft_of(name)});
+  }
   std::ranges::copy(numbering_files, std::back_inserter(names));
   std::ranges::copy(completing_files(), std::back_inserter(names));
   return names;

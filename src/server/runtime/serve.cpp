@@ -15,6 +15,7 @@
 #include "runtime/archive/archive_hooks.hpp"
 #include "runtime/archive/archive_watch.hpp"
 #include "runtime/archive/archiver.hpp"
+#include "runtime/archive/left_archives.hpp"
 #include "runtime/archive_wait.hpp"
 #include "runtime/cluster/serve_member.hpp"
 #include "runtime/connections/service_host.hpp"
@@ -210,8 +211,11 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
   std::optional<StopSignals> signals;
   {
     const ArchiveWatch watch(choice, folder, store.history(), alarm, accounts);
-    const auto health = std::make_shared<ServerHealth>(
-        folder, disk, std::bind_front(&AnchorKeeper::add_to, &anchor));
+    const LeftArchives left(choice, folder.directory(), [&] { return store.newest().commit(); });
+    const auto health = std::make_shared<ServerHealth>(folder, disk, [&](core::HostReport& report) {
+      anchor.add_to(report);
+      left.add_to(report);
+    });
     ServerHealth& server_health = *health;
     mark_left_archives(*choice, store);
     std::optional<Archiving> archiving;

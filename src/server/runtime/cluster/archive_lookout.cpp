@@ -25,10 +25,8 @@ void try_to_link(const Folder& folder, const Directory& archive, std::uint64_t h
 }
 
 // A restore then warns, unless it gets that far.
-void mark_as_lacking(const Directory& folder, ArchiveMark lacked) {
-  const ArchiveMark found = ArchiveMark::read(folder);
-  lacked.raise(found);
-  if (lacked != found) lacked.write(folder);
+void mark_as_lacking(const Directory& folder, const ArchiveMark& lacked) {
+  if (!ArchiveMark::read(folder).covers(lacked)) lacked.write(folder);
 }
 
 // Marks the history's folder, if this member can reach it and it `lacks` that.
@@ -50,6 +48,16 @@ bool look_for_writer(const Directory& archive, std::uint64_t history, const Arch
     if (folder && lacked != ArchiveMark()) mark_as_lacking(*folder, lacked);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next look tries again.
   }
+  return false;
+}
+
+// `archive set` gives a folder the history and an identity before it logs that, and a member learns
+// of it later still. If the logged archive is not to be found, that folder may be replacing it.
+bool may_be_getting_set(const ArchivePlace& place, std::uint64_t history) try {
+  const auto usual = Directory::find(place.usual);
+  return Directory(place.path).contains(history_folder_name(history)) &&
+         !(usual && has_identity(*usual, place.identity));
+} catch (const DiskError&) {
   return false;
 }
 
@@ -78,6 +86,7 @@ ArchiveLookout::Sighting ArchiveLookout::look(const ArchivePlace& place, const F
   } catch (const ForeignArchive&) {
     return {.verdict = Verdict::ahead};
   } catch (const WrongFolder& refusal) {
+    if (may_be_getting_set(place, history)) return {refusal.what()};
     return {.lack = refusal.what(), .refusal = std::current_exception()};
   } catch (const std::exception& error) {
     return {error.what()};

@@ -16,11 +16,6 @@ void note_answer(std::optional<Asked>& asked, const cluster::Name& from) {
   if (asked->awaited.empty()) std::exchange(asked, std::nullopt)->done->set_value();
 }
 
-bool covers(const ArchiveMark& mark, ArchiveMark other) {
-  other.raise(mark);
-  return other == mark;
-}
-
 }  // namespace
 
 template <class Subject>
@@ -75,7 +70,7 @@ bool MemberHost::take_archive_post(const cluster::Name& from, const Post& post) 
     lookout_.mark(*lacks);
     answer_archive_posts();
   } else if (const auto* marked = std::get_if<ArchiveMarked>(&post)) {
-    if (marks_ && covers(marked->mark, marks_->subject)) note_answer(marks_, from);
+    if (marks_ && marked->mark.covers(marks_->subject)) note_answer(marks_, from);
   } else {
     return false;
   }

@@ -165,6 +165,7 @@ void MemberHost::add_to(core::HostReport& report) {
   resources_.anchor.add_to(report);
   std::ranges::move(problems_in(status_), std::back_inserter(report.problems));
   lookout_.add_problems_to(report.problems);
+  left_archives_.add_to(report);
 }
 
 std::uint64_t MemberHost::random() { return net::random_number(); }

@@ -2,6 +2,7 @@
 #include "base/mutex.hpp"
 #include "etcd/keeper.hpp"
 #include "folder/first_start.hpp"
+#include "runtime/archive/left_archives.hpp"
 #include "runtime/cluster/archive_lookout.hpp"
 #include "runtime/cluster/disk_pulse.hpp"
 #include "runtime/cluster/links.hpp"
@@ -170,6 +171,8 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   Time quiet_until_;  // About an obstacle.
   Time share_at_;
 
+  LeftArchives left_archives_{resources_.archive, resources_.folder.directory(),
+                              [this] { return store_.newest_commit(); }};
   DiskPulse pulse_{resources_.folder.directory()};
   JobPool jobs_;
   JobPool background_jobs_{{"strake-chores"}};

@@ -282,6 +282,11 @@ std::optional<ArchiveMark> StoreHost::overdue_mark() {
   return service() != nullptr ? open_->server_health()->archive().overdue_mark() : std::nullopt;
 }
 
+std::optional<CommitNumber> StoreHost::newest_commit() {
+  const MutexLock lock(mutex_);
+  return open_ ? std::optional(open_->store().newest().commit()) : std::nullopt;
+}
+
 std::optional<DurablePosition> StoreHost::durable_position() {
   const MutexLock lock(mutex_);
   if (!open_) return std::nullopt;

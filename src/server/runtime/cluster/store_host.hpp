@@ -54,6 +54,7 @@ class StoreHost {
   void follow_archive();
   [[nodiscard]] ArchiveWritten written_archive();
   [[nodiscard]] std::optional<ArchiveMark> overdue_mark();
+  [[nodiscard]] std::optional<CommitNumber> newest_commit();
   [[nodiscard]] std::optional<DurablePosition> durable_position();
   void note_backup(CommitNumber commit);
   // As `strake status --json`. Nothing if the core does not answer.

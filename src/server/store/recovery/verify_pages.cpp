@@ -34,11 +34,23 @@ void verify_extent(Contents& contents, ExtentIndex extent) {
   read(std::move(recipes), "");
 }
 
+// Building it would take its second copy instead, and say nothing.
+void verify_stored_check_outs(Contents& contents) {
+  if (contents.index.head(check_out_page).newest == 0) return;
+  const Recipe recipe =
+      contents.index.recipe(check_out_page, contents.last_commit(), Use::no).value();
+  if (recipe.start || !contents.second_copy.read(recipe.source)) return;
+  if (contents.file.read_again(recipe.source)) return;
+  throw Corrupt(contents.file.describe_damage(recipe.source) +
+                ". That page has the check-outs, and the server mends it from a sound copy");
+}
+
 }  // namespace
 
 void verify_pages(Contents& contents, std::size_t threads, const OnProgress& progress) {
   while (contents.index.sweep_kept()) {  // What only dropped revisions saw does not count.
   }
+  verify_stored_check_outs(contents);
   const auto extents = contents.index.written_extents();
   std::vector<std::exception_ptr> failures(extents.size());
   std::atomic<std::size_t> next = 0;
