@@ -98,6 +98,15 @@ TEST_F(ChangingRights, AGrantCostsNothingToOtherUpdates) {
   denied.commit();
 }
 
+TEST_F(ChangingRights, AnUpdateThatAColleagueHasOverruledStillTakesAGrant) {
+  grant(Right::read, q);
+  Transaction txn = sub.db.begin();
+  std::ignore = get(txn, q);
+  a.write({q}, "1");
+  grant(Right::read, p);
+  EXPECT_EQ(get(txn, p), "0");
+}
+
 TEST_F(ChangingRights, AViewKeepsTheRightsThatItBeganWith) {
   View view = sub.db.begin_view();
   EXPECT_THROW(get(view, p), Denied);

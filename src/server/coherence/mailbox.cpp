@@ -223,6 +223,7 @@ void Mailbox::overrule(Key key, protocol::Failure failure,
   Snapshot state = visible_.pin();
   notices_.losses.push_back({key, std::move(failure), state.commit()});
   views_[key] = {std::move(state), now, std::move(rights)};
+  views_[key].of_update = true;
 }
 
 std::optional<ObjectId> Mailbox::overwritten(std::span<const protocol::PageObjects> reads) const {
@@ -253,6 +254,9 @@ MessageNumber Mailbox::first_waiting() const {
 void Mailbox::set_rights(std::shared_ptr<const core::Rights> rights) {
   const Latched latched(latch_);
   rights_.swap(rights);
+  for (auto& [key, view] : views_) {
+    if (view.of_update) view.rights = rights_;
+  }
 }
 
 std::shared_ptr<const core::Rights> Mailbox::rights() const {

@@ -45,6 +45,7 @@ class Mailbox {
     std::shared_ptr<const core::Rights> rights;  // As it began. Null unless it is limited.
     bool for_backup = false;
     bool of_revision = false;
+    bool of_update = false;  // That was overruled. It goes on taking its session's rights.
     // Whether a comparison from it is known to have begun under the same rights.
     bool may_resume = false;
 
@@ -144,7 +145,8 @@ class Mailbox {
   // The first of those, or zero.
   [[nodiscard]] MessageNumber first_waiting() const;
 
-  // A limited account's present rights, for the views that are anchored from now on.
+  // A limited account's present rights, for the views that are anchored from now on, and for
+  // updates.
   void set_rights(std::shared_ptr<const core::Rights> rights);
   [[nodiscard]] std::shared_ptr<const core::Rights> rights() const;
 

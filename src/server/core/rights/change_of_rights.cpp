@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/probe.hpp"
+
 namespace strake::core {
 namespace {
 
@@ -25,6 +27,7 @@ void overrule_denied_updates(Transactions& transactions, const Session& session,
       denied.push_back(update);
   }
   for (Transaction* update : denied) {
+    probe<"update overruled by a grant">();
     transactions.make_view(*update,
                            {Cause::conflict,
                             "the account's rights changed after this transaction was denied "

@@ -63,6 +63,18 @@ TEST(Seeds, WithMirrorsKeepThemExactThroughFaultsAndARestore) {
   }
 }
 
+// In a cluster, every third of these also reads from standbys.
+TEST(Seeds, WithLimitedAccountsKeepEveryPromiseAsTheirRightsChange) {
+  for (std::uint64_t i = 0; i < seeds_per_batch / 2; ++i) {
+    const std::uint64_t seed = 1018 + 7 * i;
+    EXPECT_THAT(run_seed(seed).breaches, testing::IsEmpty())
+        << "replay: strake-sim --trace " << seed;
+    if (i % 3 != 0) continue;
+    EXPECT_THAT(run_cluster_seed(seed).breaches, testing::IsEmpty())
+        << "replay: strake-sim --cluster --trace " << seed;
+  }
+}
+
 TEST(Seeds, ReplayExactly) {
   for (std::uint64_t seed = 0; seed < 15; ++seed) {
     const bool archiving = seed >= 10;
