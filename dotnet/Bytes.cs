@@ -34,7 +34,7 @@ public readonly unsafe ref partial struct Bytes
     {
         get
         {
-            if (lender?.StillLends(stamp) == false) ThrowRevoked();
+            lender?.RequireLent(stamp);
             return region;
         }
     }
@@ -60,8 +60,8 @@ public readonly unsafe ref partial struct Bytes
     public T Read<T>(int offset = 0) where T : unmanaged
     {
         CheckRange(offset, sizeof(T));
-        using Handle.Loan loan = Borrow();
-        fixed (byte* data = region) return *(T*)(data + offset);
+        if (lender == null) return ReadUnlocked<T>(offset);
+        lock (lender.Keeper) return ReadUnlocked<T>(offset);
     }
 
     /// <summary>Some of the bytes, with no copy.</summary>
@@ -74,15 +74,15 @@ public readonly unsafe ref partial struct Bytes
     /// <summary>A copy, which outlasts the transaction.</summary>
     public byte[] ToArray()
     {
-        using Handle.Loan loan = Borrow();
-        return region.ToArray();
+        if (lender == null) return region.ToArray();
+        lock (lender.Keeper) return Checked.ToArray();
     }
 
     /// <summary>Decodes the bytes as UTF-8. Any that are not become U+FFFD.</summary>
     public override string ToString()
     {
-        using Handle.Loan loan = Borrow();
-        fixed (byte* data = region) return Length == 0 ? "" : Encoding.UTF8.GetString(data, Length);
+        if (lender == null) return DecodeUnlocked();
+        lock (lender.Keeper) return DecodeUnlocked();
     }
 
     /// <summary>For the <c>fixed</c> statement.</summary>
@@ -98,7 +98,15 @@ public readonly unsafe ref partial struct Bytes
     // `pinned` is what `fixed` gave for Argument.
     internal strake_bytes At(byte* pinned) => Arguments.Pinned(pinned, Length);
 
-    private Handle.Loan Borrow() => lender?.Lend(stamp) ?? default;
+    private T ReadUnlocked<T>(int offset) where T : unmanaged
+    {
+        fixed (byte* data = this) return *(T*)(data + offset);
+    }
+
+    private string DecodeUnlocked()
+    {
+        fixed (byte* data = this) return Length == 0 ? "" : Encoding.UTF8.GetString(data, Length);
+    }
 
     private void CheckRange(int start, int length)
     {
@@ -110,6 +118,4 @@ public readonly unsafe ref partial struct Bytes
 
     private static void ThrowTooLarge() => throw new LimitExceededException(
         new Failure(ErrorCode.LimitExceeded, false, "the object is 2 GiB or larger: read it with OpenRead or ReadRange"));
-
-    private static void ThrowRevoked() => throw Handle.Revoked();
 }

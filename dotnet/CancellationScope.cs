@@ -13,31 +13,44 @@ public readonly struct CancellationScope : IDisposable
 {
     [ThreadStatic] private static Obeyed? current;
 
+    // A thread that leaves a scope at an await must not obey it in its next task.
+    private static readonly AsyncLocal<Obeyed?> Flow = new(change => Obey(change.CurrentValue));
+
     private readonly Obeyed? obeyed;
 
     /// <summary>Begins the scope.</summary>
     public CancellationScope(CancellationToken cancellationToken)
     {
         if (!cancellationToken.CanBeCanceled) return;
-        current = obeyed = new Obeyed(cancellationToken, current);
-        strake_obey(obeyed.Cancellation);
+        Flow.Value = obeyed = new Obeyed(cancellationToken, current);
     }
 
     /// <summary>Ends the scope, and any that are still open within it.</summary>
     /// <exception cref="InvalidOperationException">Another thread began it.</exception>
     public void Dispose()
     {
-        if (obeyed is { HasEnded: false } && obeyed.Thread != Thread.CurrentThread)
+        if (obeyed is not { HasEnded: false }) return;
+        Obeyed? found = current;
+        while (found != null && found != obeyed) found = found.Outer;
+        if (found == null)
         {
-            obeyed.IgnoreTokens(); // Or they would cancel whatever that thread does next.
+            obeyed.End();
             throw new InvalidOperationException("A CancellationScope must end on the thread that began it, so do not await inside one.");
         }
-        while (obeyed is { HasEnded: false } && current is { } innermost)
+        while (!obeyed.HasEnded)
         {
-            current = innermost.Outer;
-            strake_obey(current?.Cancellation ?? 0);
+            Obeyed innermost = current!;
+            Flow.Value = innermost.Outer;
             innermost.End();
+            innermost.Close();
         }
+    }
+
+    private static void Obey(Obeyed? scope)
+    {
+        while (scope != null && (scope.HasEnded || scope.Thread != Thread.CurrentThread)) scope = scope.Outer;
+        current = scope;
+        strake_obey(scope?.Cancellation ?? 0);
     }
 
     internal static OperationCanceledException Cancelled(Exception? inner)
@@ -77,16 +90,10 @@ public readonly struct CancellationScope : IDisposable
         public void End()
         {
             HasEnded = true;
-            IgnoreTokens();
-            Close();
-        }
-
-        public void IgnoreTokens()
-        {
             foreach (CancellationTokenRegistration registration in registrations) registration.Dispose();
         }
 
-        private void Close()
+        public void Close()
         {
             if (Interlocked.Exchange(ref closed, 1) == 0) strake_close(Cancellation);
         }

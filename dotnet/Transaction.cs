@@ -28,8 +28,9 @@ public sealed unsafe partial class Transaction : View
     public Bytes ReadForUpdate(ObjectId id)
     {
         strake_bytes bytes;
+        long stamp = handle.Stamp;
         handle.Check(strake_read_for_update(handle.Raw, id, &bytes));
-        return Bytes.Lent(bytes, handle, handle.Stamp);
+        return Bytes.Lent(bytes, handle, stamp);
     }
 
     /// <summary>Creates an object. Those that are created one after another share pages.</summary>
@@ -201,18 +202,13 @@ public sealed unsafe partial class Transaction : View
     public ulong Commit(CancellationToken cancellationToken = default)
     {
         using var scope = new CancellationScope(cancellationToken);
-        handle.RevokeBytes();
-        ulong commit;
-        handle.Check(strake_commit(handle.Raw, &commit));
-        return commit;
+        ulong* commit = stackalloc ulong[1];
+        handle.Free(txn => strake_commit(txn, commit));
+        return *commit;
     }
 
     /// <summary>Discards the changes and ends the transaction.</summary>
-    public void Abort()
-    {
-        handle.RevokeBytes();
-        handle.Check(strake_abort(handle.Raw));
-    }
+    public void Abort() => handle.Free(static txn => strake_abort(txn));
 
     private void BindAll<TKey>(IndexId? index, IEnumerable<KeyValuePair<TKey, ObjectId>> bindings, Func<TKey[], KeyList> pin)
     {

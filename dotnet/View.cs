@@ -23,16 +23,18 @@ public unsafe partial class View : IDisposable
     public Bytes Read(ObjectId id)
     {
         strake_bytes bytes;
+        long stamp = handle.Stamp;
         handle.Check(strake_read(handle.Raw, id, &bytes));
-        return Bytes.Lent(bytes, handle, handle.Stamp);
+        return Bytes.Lent(bytes, handle, stamp);
     }
 
     /// <summary>As <see cref="Read"/>, but false if the object does not exist.</summary>
     public bool TryRead(ObjectId id, out Bytes bytes)
     {
         strake_bytes found;
+        long stamp = handle.Stamp;
         handle.Check(strake_find(handle.Raw, id, &found));
-        bytes = Bytes.Lent(found, handle, handle.Stamp);
+        bytes = Bytes.Lent(found, handle, stamp);
         return found.data != null;
     }
 
@@ -87,11 +89,7 @@ public unsafe partial class View : IDisposable
     /// Lets go of all the <see cref="Bytes"/> read so far, so that a long transaction needs bounded memory. It still
     /// sees the same state, and its scans carry on.
     /// </summary>
-    public void Release()
-    {
-        handle.RevokeBytes();
-        handle.Check(strake_release(handle.Raw));
-    }
+    public void Release() => handle.Free(static txn => strake_release(txn));
 
     /// <summary>
     /// A <see cref="ViewOptions.Token"/> with which any thread or process can view this same state, for as long as this

@@ -1,3 +1,4 @@
+using System.Collections;
 using System.Runtime.CompilerServices;
 using System.Runtime.ExceptionServices;
 using System.Threading.Tasks;
@@ -106,10 +107,10 @@ internal sealed class Callback<TView, TResult>(Handle database, Delegate body) :
         var view = (TView)(IsUpdate ? new Transaction(transaction) : new View(transaction));
         if (Body is Func<TView, TResult> function) Result = function(view);
         else ((Action<TView>)Body)(view);
-        if (Result is Task) throw AsyncGuard.Refusal();
-        if (IsUpdate && typeof(TResult).IsInterface && Body.Method.IsDefined(typeof(StateMachineAttribute), false))
+        if (Result is Task || (IsUpdate && Result is IAsyncStateMachine)) throw AsyncGuard.Refusal();
+        if (IsUpdate && Result is IEnumerator lazy && lazy.GetType().IsDefined(typeof(CompilerGeneratedAttribute), false))
         {
-            throw new ArgumentException("The callback must not be an iterator, which would run after its transaction. Return a list.", "body");
+            throw new ArgumentException("The callback must not return an iterator, which would run after its transaction. Return a list.", "body");
         }
     }
 }

@@ -21,6 +21,7 @@ internal sealed unsafe class Scan<T>(Handle transaction, Scan<T>.Open open, Func
 internal abstract unsafe class Cursor<T>(Handle handle) : IEnumerator<T>
 {
     protected readonly Handle scan = handle;
+    protected long stamp; // Of the last step.
 
     public abstract T Current { get; }
 
@@ -42,6 +43,7 @@ internal abstract unsafe class Cursor<T>(Handle handle) : IEnumerator<T>
     {
         _ = scan.Source!.Raw;
         scan.RevokeBytes();
+        stamp = scan.Stamp;
         return scan.Raw;
     }
 
@@ -58,17 +60,21 @@ internal sealed unsafe class FileCursor(Handle handle) : Cursor<Entry>(handle)
 {
     private ObjectId id;
     private strake_bytes bytes;
-    private long stamp;
+    private long entryStamp;
 
-    public override Entry Current => new(id, bytes, scan, stamp);
+    public override Entry Current => new(id, bytes, scan, entryStamp);
 
     public override bool MoveNext()
     {
         strake_entry* next = NextEntry();
         if (next == null) return false;
-        using Handle.Loan loan = scan.Lend(stamp = scan.Stamp);
-        id = new(next->id);
-        bytes = next->bytes;
+        lock (scan.Keeper)
+        {
+            scan.RequireLent(stamp);
+            id = new(next->id);
+            bytes = next->bytes;
+            entryStamp = stamp;
+        }
         return true;
     }
 }
@@ -83,8 +89,11 @@ internal sealed unsafe class KeyCursor<TId>(Handle handle, Func<ulong, TId> toId
     {
         strake_entry* next = NextEntry();
         if (next == null) return false;
-        using Handle.Loan loan = scan.Lend(scan.Stamp);
-        current = new(Arguments.Copy(next->bytes), toId(next->id));
+        lock (scan.Keeper)
+        {
+            scan.RequireLent(stamp);
+            current = new(Arguments.Copy(next->bytes), toId(next->id));
+        }
         return true;
     }
 }
@@ -101,8 +110,11 @@ internal sealed unsafe class DifferenceCursor<T>(Handle handle, Func<strake_diff
         strake_difference* next;
         scan.Check(strake_scan_next_difference(BeginStep(), &next));
         if (next == null) return false;
-        using Handle.Loan loan = scan.Lend(scan.Stamp);
-        current = convert(*next);
+        lock (scan.Keeper)
+        {
+            scan.RequireLent(stamp);
+            current = convert(*next);
+        }
         return true;
     }
 }

@@ -5,20 +5,19 @@ namespace Strake.Interop;
 // A handle of the C interface. Calls take its raw value, not the SafeHandle: the library itself
 // refuses one that is closed, and a SafeHandle would put off the close that is to cancel a call.
 //
-// Memory that the library has lent is read only under a Loan, which lasts for a copy and never for a call.
-// Whatever frees that memory first revokes it, which refuses new loans and waits for those under way.
+// Memory that the library has lent is read only under `lock (Keeper)`, for a copy and never for a call. Its stamp is
+// taken before the call that lends it. Whatever frees that memory first revokes it, which waits for that lock.
 internal sealed class Handle
 {
     private readonly string kind;
     private readonly Owned? owned;
-    private readonly Handle keeper; // Counts the loans: a scan's transaction, and otherwise this.
     private nint raw;
     private long revocations;
-    private int loans;
+    private bool freeing;
     private int closes;
 
     private Handle(string kind, nint raw, Handle? source, Owned? owned, Handle? keeper = null) =>
-        (this.kind, this.raw, Source, this.owned, this.keeper) = (kind, raw, source, owned, keeper ?? this);
+        (this.kind, this.raw, Source, this.owned, Keeper) = (kind, raw, source, owned, keeper ?? this);
 
     public static Handle Own(string kind, nint raw, Handle? source) => new(kind, raw, source, new Owned(raw));
 
@@ -31,6 +30,9 @@ internal sealed class Handle
     // What it came from. That is kept alive, since closing it would cancel this one's calls.
     public Handle? Source { get; }
 
+    // A scan's transaction, and otherwise this. Locking it also keeps the collector from ending it.
+    public Handle Keeper { get; }
+
     public bool IsOpen => raw != 0;
 
     public nint Raw => raw != 0 ? raw : ThrowDisposed();
@@ -38,24 +40,32 @@ internal sealed class Handle
     // Changes whenever the memory that the library has lent through this handle may have gone.
     public long Stamp => revocations + (Source?.revocations ?? 0);
 
-    // Whether what was lent under that stamp is still there.
-    public bool StillLends(long stamp) => Stamp == stamp && IsOpen && keeper.IsOpen;
-
-    public Loan Lend(long stamp)
+    // Throws unless what was lent under that stamp is still there.
+    public void RequireLent(long stamp)
     {
-        Interlocked.Increment(ref keeper.loans);
-        if (StillLends(stamp)) return new(keeper);
-        Interlocked.Decrement(ref keeper.loans);
-        throw Revoked();
+        if (Stamp != stamp || !IsOpen || !Keeper.IsOpen || Keeper.freeing) ThrowRevoked();
     }
-
-    public static ObjectDisposedException Revoked() => new(
-        nameof(Bytes), "Their transaction has ended or released them, or their scan has moved on. Keep bytes with ToArray.");
 
     public void RevokeBytes()
     {
-        Interlocked.Increment(ref revocations);
-        for (SpinWait wait = default; Volatile.Read(ref keeper.loans) != 0;) wait.SpinOnce();
+        revocations++; // First, so that a reader cannot keep the lock by taking it again and again.
+        lock (Keeper) { }
+    }
+
+    // Makes a call that frees all that has been lent, even while the call is under way.
+    public void Free(Func<nint, ErrorCode> call)
+    {
+        try
+        {
+            freeing = true;
+            RevokeBytes();
+            Check(call(Raw));
+        }
+        finally
+        {
+            Interlocked.Increment(ref revocations);
+            Volatile.Write(ref freeing, false);
+        }
     }
 
     // Every call's code comes here, which also keeps the finalizer away until the call is over.
@@ -77,14 +87,8 @@ internal sealed class Handle
 
     private nint ThrowDisposed() => throw new ObjectDisposedException(kind, $"This {kind} has ended.");
 
-    // It also keeps the collector from ending the transaction. The default is for memory that was not lent.
-    public readonly struct Loan(Handle? keeper) : IDisposable
-    {
-        public void Dispose()
-        {
-            if (keeper != null) Interlocked.Decrement(ref keeper.loans);
-        }
-    }
+    private static void ThrowRevoked() => throw new ObjectDisposedException(
+        nameof(Bytes), "Their transaction has ended or released them, or their scan has moved on. Keep bytes with ToArray.");
 
     private sealed class Owned : SafeHandle
     {

@@ -7,7 +7,7 @@
 **Cause.** The binding looked only at the result's type, and an `async void` method has none.
 
 **Fix.** While a callback runs, the thread's synchronization context is an `AsyncGuard`. An `async void` method tells its context before its first statement, and the guard throws there. So none of it runs, and no
-continuation is left to end the process. An update also fails if its callback catches that. A `Task` that is returned as an `object`, and an iterator, are refused too.
+continuation is left to end the process. An update also fails if its callback catches that. A `Task` that is returned as an `object`, and an iterator, are refused too. The first fix looked only at the callback's own method, so a lambda that returned an iterator passed (WD6). The result decides now.
 
 | Option | Result |
 |---|---|
@@ -17,6 +17,6 @@ continuation is left to end the process. An update also fails if its callback ca
 
 **Cost.** An update's callback may no longer raise an event that has an `async void` handler, or start a `BackgroundWorker`. It gets `ArgumentException`. A view's still may.
 
-**No fix** is known for a callback that starts a `Task` and drops it. An `await` tells no context until its continuation is due, which may be after the commit.
+**No fix** is known for a callback that starts a `Task` and drops it, or returns a LINQ query that edits. Most queries that are returned are harmless. An `await` tells no context until its continuation is due, which may be after the commit.
 
 **Tests.** `CallbackTests.AnAsyncActionIsRefusedBeforeItStarts`, `AnAsyncVoidMethodFailsTheUpdateThatCallsIt` and `AResultThatHasYetToRunIsRefused` in `tests/dotnet`. Each fails without the fix.

@@ -62,6 +62,11 @@ internal sealed class CallbackTests : Fixture
         }
         Throws<ArgumentException>(() => db.Update<object>(Later));
         Throws<ArgumentException>(() => db.Update(Lazily));
+        Throws<ArgumentException>(() => db.Update(tx =>
+        {
+            tx.Write(part, "half");
+            return Lazily(tx);
+        }));
         Equal("steel", TextOf(part));
         Equal(1, db.Update<IEnumerable<ObjectId>>(tx => Lazily(tx).ToList()).Count());
     }
@@ -149,6 +154,29 @@ internal sealed class CallbackTests : Fixture
         thread.Start();
         True(thread.Join(HangTime));
         Equal("steel state", after);
+    }
+
+    public void AbortingAReaderAtAnyPointLetsItsViewEnd()
+    {
+        db.Update(tx => tx.Write(part, Bytes.Of(1L)));
+        for (int round = 0; round < 100; round++)
+        {
+            using var reading = new ManualResetEventSlim();
+            var thread = new Thread(() =>
+            {
+                using View view = db.BeginView();
+                Bytes bytes = view.Read(part);
+                for (int i = 0; ; i += (int)bytes.Read<long>())
+                {
+                    if (i == 1000) reading.Set();
+                }
+            })
+            { IsBackground = true };
+            thread.Start();
+            True(reading.Wait(HangTime));
+            thread.Abort();
+            True(thread.Join(HangTime));
+        }
     }
 #endif
 

@@ -44,6 +44,18 @@ internal sealed class CancellationTests : Fixture
         Equal("steel", TextOf(part));
     }));
 
+    public void AThreadThatLeavesAScopeAtAnAwaitNoLongerObeysIt() => Finish(Start(() =>
+    {
+        using var stop = new CancellationTokenSource();
+        async Task WaitInAScope()
+        {
+            using (new CancellationScope(stop.Token)) await new TaskCompletionSource<int>().Task;
+        }
+        _ = WaitInAScope();
+        stop.Cancel();
+        Equal("steel", TextOf(part));
+    }));
+
     public void TheOuterTokenCountsWithinAnInnerCallAndAfterIt()
     {
         using CancellationTokenSource outer = new(), inner = new();
