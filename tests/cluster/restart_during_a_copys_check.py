@@ -46,3 +46,19 @@ def test_with_a_clean_stop():
     receiver.stop()
     done = cli("verify", receiver.folder)
     assert done.returncode == 0, f"it could lose one, but {done.stderr}"
+
+
+def test_no_copy_is_taken_until_a_restart_would_remember_it():
+    cluster = Cluster().form()
+    receiver = cluster.roles()[-1]
+    receiver.stop()
+    receiver.empty()
+    receiver.enter("replace", receiver.name, by=cluster)
+    unwritable = Fault("bad-rename", "unchecked-copy").begin()
+    receiver.launcher = unwritable.launcher
+    receiver.start()
+    has_store = (receiver.folder / "state/root").exists
+    assert within(HANG_TIME, lambda: receiver.log().count("cannot take a copy") > 1 or has_store())
+    assert not has_store()
+    unwritable.end()
+    cluster.await_whole()

@@ -51,13 +51,17 @@ void CopyReceiver::write() {
   const bool last = inbox_.back().is_last();
   parts_.jobs.run(
       owner_,
-      [sink = sink_, first = !std::exchange(cleared_, true), pieces = std::exchange(inbox_, {})] {
-        if (first) sink->clear();
-        return std::ranges::all_of(pieces, [&](const auto& piece) { return sink->write(piece); });
+      [sink = sink_, &host = parts_.host, first = !std::exchange(cleared_, true),
+       pieces = std::exchange(inbox_, {})] {
+        if (first) sink->clear();  // First, since that makes room.
+        if (first && !host.remember_unchecked_copy()) return Stage::failed;
+        const bool fitted =
+            std::ranges::all_of(pieces, [&](const auto& piece) { return sink->write(piece); });
+        return fitted ? Stage::complete : Stage::no_room;
       },
-      [this, last, through = received_](bool fitted, Time /*now*/) {
-        if (fitted) written_ = through;
-        if (!fitted || last) stage_ = fitted ? Stage::complete : Stage::no_room;
+      [this, last, through = received_](Stage outcome, Time /*now*/) {
+        if (outcome == Stage::complete) written_ = through;
+        if (outcome != Stage::complete || last) stage_ = outcome;
         ask(false);
       });
 }

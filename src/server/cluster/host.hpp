@@ -31,6 +31,9 @@ class Host {
   virtual void defer(std::function<void()> job, Event done) = 0;
   // Forces it to the disk, even a full one. Only deferred jobs call this, one at a time.
   virtual void save(const Membership& membership) = 0;
+  // Forces to the disk that the next start must call Member::on_unchecked_copy(), unless this copy
+  // has been checked by then. False if it cannot. Only deferred jobs call this.
+  [[nodiscard]] virtual bool remember_unchecked_copy() = 0;
 
   // Makes Store(disk, options, how), lends threads to a LogDriver and to maintenance as a single
   // server does, and calls Member::on_opened(). The driver publishes nothing until the store is

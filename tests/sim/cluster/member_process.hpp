@@ -56,6 +56,7 @@ class MemberProcess final : public cluster::Host,
   }
   void post(Event event) override;
   void save(const cluster::Membership& membership) override;
+  bool remember_unchecked_copy() override { return true; }  // Only real processes test that file.
   void wake_log() override { store_->flush(); }
   void send(const cluster::Name& to, const cluster::Message& message) override;
   void defer(std::function<void()> job, std::function<void(Time)> done) override;

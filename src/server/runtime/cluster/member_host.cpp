@@ -343,7 +343,7 @@ void MemberHost::look_round(Time now) {
   }
   cluster::Status status = status_at(now);
   consult_archive(status, now);
-  remember_copy(status);
+  forget_checked_copy(status);
   use_first_start(status, now);
   use_deferred_vouch(status, now);
   direct_clients(status, now);
@@ -363,15 +363,21 @@ void MemberHost::look_round(Time now) {
   status_ = std::move(status);
 }
 
-// From when it waits for a copy until it has checked that.
-void MemberHost::remember_copy(const cluster::Status& status) {
+bool MemberHost::remember_unchecked_copy() try {
+  replace_file(resources_.folder.directory(), unchecked_copy_file, "");
+  return true;
+} catch (const Error& error) {
+  spdlog::warn("cannot take a copy of the database: {}", error.what());
+  return false;
+}
+
+void MemberHost::forget_checked_copy(const cluster::Status& status) {
   const auto own = std::ranges::find(status.members, self_, &cluster::MemberStatus::address);
   if (own == status.members.end() || status.role == cluster::Role::recovering) return;
   const bool unchecked = !has_open_store(status.role) || own->checks_copy;
-  if (std::exchange(unchecked_copy_, unchecked) == unchecked) return;
-  background_jobs_.post([&folder = resources_.folder, unchecked] {
+  if (!std::exchange(unchecked_copy_, unchecked) || unchecked) return;
+  background_jobs_.post([&folder = resources_.folder] {
     try {
-      if (unchecked) return replace_file(folder.directory(), unchecked_copy_file, "");
       folder.directory().remove(unchecked_copy_file);
     } catch (const Error& error) {
       spdlog::warn("{}", error.what());

@@ -58,6 +58,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void post(Event event) override;
   void defer(std::function<void()> job, Event done) override;
   void save(const cluster::Membership& membership) override;
+  [[nodiscard]] bool remember_unchecked_copy() override;
   void open_store(AsMember how) override;
   void close_store() override { store_.close(); }
   void wake_log() override { store_.wake_log(); }
@@ -88,7 +89,7 @@ class MemberHost final : private cluster::Host, private StoreHost::Owner {
   void set_timer();
   [[nodiscard]] cluster::Status status_at(Time now);
   void look_round(Time now);
-  void remember_copy(const cluster::Status& status);
+  void forget_checked_copy(const cluster::Status& status);
   void use_first_start(const cluster::Status& status, Time now);
   void consult_archive(const cluster::Status& status, Time now);
   void use_deferred_vouch(const cluster::Status& status, Time now);
