@@ -8,4 +8,4 @@
 
 **Fix.** While a member that the others hear has not answered, the command asks again with twice the patience, for 7.5 s in all. It then reports the silence as a problem. A member that nobody hears costs no more than before.
 
-**Test.** `Cluster.late_answers.of_the_primary`, which fails without the fix. It was an expected failure, and now keeps the member out of reach until the end.
+**Test.** `Cluster.late_answers.of_the_primary`, which fails without the fix. It was an expected failure, and now keeps the member out of reach until the end. `of_a_primary_that_only_a_second_try_reaches` fails without the second try.

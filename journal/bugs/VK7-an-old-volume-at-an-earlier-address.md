@@ -8,6 +8,9 @@
 
 **Fix.** A single server always answers to every anchor that it is behind. So do the commands on a stopped one, which could otherwise hide the rollback.
 
+An independent test by a model then found that a restore at the later address overwrote the only anchor that knew better (WE3). A new history now keeps its predecessor's last anchor in a file that ends in `.earlier`, which
+only this check reads. `Machine.another_address.and_also_after_a_new_history_has_begun_at_the_later_address` fails without that.
+
 **Cost.** The two cases leave the same files, so a test on a snapshot now does bar the original, unless the snapshot was given a new history. The error names the anchor to remove.
 
 **Tests.** `Machine.another_address.an_old_volume_is_refused_at_an_address_that_the_server_has_left`, which fails without the fix. It has the steps of `a_snapshot_that_is_served_elsewhere_does_not_bar_the_original`, which asserted

@@ -59,6 +59,20 @@ def test_an_old_volume_is_refused_at_an_address_that_the_server_has_left():
     assert succeed(server.cli("get", "part")) == "old"
 
 
+def test_and_also_after_a_new_history_has_begun_at_the_later_address():
+    server = with_snapshot()
+    own = server.folder, server.address, server.url
+    give_new_address(server)
+    serve_instead(server, "snapshot")
+    put(server, "later")
+    server.stop()
+    succeed(cli("adopt", "snapshot", "--new-history"))
+    server.start()
+    server.stop()
+    server.folder, server.address, server.url = own
+    assert "which this folder lacks" in refusal_of(server)
+
+
 def test_a_snapshot_with_a_new_history_does_not_bar_the_original():
     serve_the_snapshot_elsewhere(server := with_snapshot(), "--new-history")
     server.start()

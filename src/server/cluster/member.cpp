@@ -195,7 +195,7 @@ Member::Refusal Member::vouch(Time now) {
     return fmt::format("the disk of {} is in doubt: {}", parts.name(), self.membership.doubt);
   }
   if (self.needs_no_operator() || !parts.others(now, &Report::needs_no_operator).empty()) {
-    return "the cluster is serving, so nobody need be vouched for";
+    return std::string(already_serving);
   }
   if (parts.membership.stage != Stage::alone && parts.others(now, &Report::hears_you).empty()) {
     return fmt::format("{} {}", parts.name(), hears_nobody);

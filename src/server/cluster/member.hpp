@@ -84,6 +84,8 @@ class Member {
   // This disk has not been put back since it last caught up. Two members that are vouched for go on
   // without the third, and one of Stage::alone by itself: so `init` and `force` end with this call.
   [[nodiscard]] Refusal vouch(Time now);
+  static constexpr std::string_view already_serving =
+      "the cluster is serving, so nobody need be vouched for";
   // The ends of its refusals that may pass.
   static constexpr std::string_view another_recovers =
       "a member that may have more is still recovering";

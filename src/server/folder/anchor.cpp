@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 // The package makes it, since its user's home is on the data's volume.
 constexpr const char* system_anchors = "/var/lib/strake-anchors";
 constexpr std::string_view anchor_suffix = ".anchor";
+constexpr std::string_view earlier_suffix = ".earlier";
 // They must fit in a block. A shorter list can only turn `replaced` into `unrelated`.
 constexpr std::size_t most_anchored_generations = 400;
 
@@ -105,9 +106,9 @@ bool overlap(const net::Address& one, const net::Address& other) {
   return has_name ? first != second : first == second;
 }
 
-std::string anchor_name(net::Address address) {
+std::string anchor_name(net::Address address, std::string_view suffix) {
   std::ranges::replace(address.host, '/', '_');
-  return fmt::format("{:.200}-{}{}", address.host, address.port, anchor_suffix);
+  return fmt::format("{:.200}-{}{}", address.host, address.port, suffix);
 }
 
 std::optional<Anchor> read_anchor(const Directory& folder, const std::string& name) try {
@@ -171,14 +172,18 @@ bool Anchors::is_trusted(const Directory& folder) const {
           (geteuid() == 0 && status.st_uid == owner_of(system_anchors)));
 }
 
-std::vector<Anchor> Anchors::all() const {
+std::vector<Anchor> Anchors::all() const { return ending_with(anchor_suffix); }
+
+std::vector<Anchor> Anchors::of_earlier_histories() const { return ending_with(earlier_suffix); }
+
+std::vector<Anchor> Anchors::ending_with(std::string_view suffix) const {
   std::vector<Anchor> anchors;
   for (const fs::path& place : places_) {
     try {
       const auto folder = Directory::find(place / name_);
       if (!folder || !is_trusted(*folder)) continue;
       for (const std::string& name : folder->list()) {
-        if (!name.ends_with(anchor_suffix)) continue;
+        if (!name.ends_with(suffix)) continue;
         if (auto anchor = read_anchor(*folder, name)) anchors.push_back(*std::move(anchor));
       }
     } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): it proves nothing.
@@ -203,9 +208,16 @@ Directory Anchors::folder() const {
 AnchorFile Anchors::begin(const net::Address& address, const Evidence& evidence) const {
   const Directory own = folder();
   const std::vector<Anchor> earlier = at(address);
-  Anchor next{own.path() / anchor_name(address), address, evidence, evidence.position};
+  Anchor next{own.path() / anchor_name(address, anchor_suffix), address, evidence,
+              evidence.position};
   for (const Anchor& anchor : earlier) {
+    const std::uint64_t history = anchor.evidence.position.history;
     if (anchor.first.history == next.first.history) next.first = anchor.first;
+    if (history == evidence.position.history) continue;
+    Anchor kept = anchor;
+    kept.file = own.path() /
+                anchor_name(anchor.address, fmt::format("-{:016x}{}", history, earlier_suffix));
+    std::ignore = AnchorFile(std::move(kept));
   }
   AnchorFile file(std::move(next));
   for (const Anchor& anchor : earlier) {

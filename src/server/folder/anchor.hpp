@@ -48,6 +48,9 @@ class Anchors {
   explicit Anchors(std::string_view origin, const std::optional<Directory>& database = {});
 
   [[nodiscard]] std::vector<Anchor> all() const;
+  // The last of each history that another has since replaced at its address. all() has none of
+  // them.
+  [[nodiscard]] std::vector<Anchor> of_earlier_histories() const;
   [[nodiscard]] std::vector<Anchor> at(const net::Address& address) const;
 
   // The folder that this process keeps them in, which it makes if need be. Other files in it are
@@ -57,6 +60,7 @@ class Anchors {
   [[nodiscard]] AnchorFile begin(const net::Address& address, const Evidence& evidence) const;
 
  private:
+  [[nodiscard]] std::vector<Anchor> ending_with(std::string_view suffix) const;
   [[nodiscard]] bool is_trusted(const Directory& folder) const;
 
   std::string name_;

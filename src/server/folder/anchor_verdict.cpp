@@ -32,7 +32,13 @@ std::string what_was_served(const CopyState& copy, const Evidence& seen, Currenc
 std::optional<AnchorObjection> objection_at(const net::Address& address, const Anchors& anchors,
                                             const Folder& folder, const CopyState& copy) {
   std::vector<Anchor> witnesses = anchors.at(address);
-  if (MemberFile::is_in(folder.directory())) return objection_to(copy, witnesses);
+  if (MemberFile::is_in(folder.directory())) {
+    // A joiner has lost nothing of an earlier cluster's. Those anchors judge the copy that it gets.
+    std::erase_if(witnesses, [&](const Anchor& anchor) {
+      return copy.epochs.empty() && copy.lineage.replaces(anchor.evidence.lineage.generation);
+    });
+    return objection_to(copy, witnesses);
+  }
   const auto restore = RestoreNote::read(folder.directory(), copy.history, copy.commit);
   for (const Anchor& anchor : anchors.all()) {
     if (restore && has_gone_on(restore->in_anchors, anchor.evidence.position)) {
@@ -41,6 +47,9 @@ std::optional<AnchorObjection> objection_at(const net::Address& address, const A
                       anchor.place()),
           /*lacks_changes=*/true, anchor.file};
     }
+    if (judge_copy(copy, anchor.evidence) == Currency::behind) witnesses.push_back(anchor);
+  }
+  for (const Anchor& anchor : anchors.of_earlier_histories()) {
     if (judge_copy(copy, anchor.evidence) == Currency::behind) witnesses.push_back(anchor);
   }
   return objection_to(copy, witnesses);

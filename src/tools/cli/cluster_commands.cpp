@@ -5,12 +5,27 @@
 
 #include "cli/status_text.hpp"
 #include "cli/streams.hpp"
+#include "cluster/member.hpp"
 #include "runtime/cluster/overview.hpp"
 
 namespace strake::cli {
 
 using namespace std::chrono_literals;
 using server::serving_primary;
+
+namespace {
+
+// Gives nothing if the word for the others has been enough.
+std::optional<cluster::Name> vouch_for(const server::Contact& contact,
+                                       const cluster::Address& member, bool after_others) try {
+  return ask_while(contact, member, server::Vouch{}, server::still_reading_archive).name;
+} catch (const Unavailable& error) {
+  if (after_others && std::string_view(error.what()).ends_with(cluster::Member::already_serving))
+    return std::nullopt;
+  throw;
+}
+
+}  // namespace
 
 cluster::Status await_primary(const server::Contact& contact, Duration patience,
                               const std::function<bool(const cluster::Status&)>& is_done) {
@@ -76,11 +91,10 @@ void vouch(const server::Contact& contact) {
     for (const cluster::MemberStatus& member : overview.status.members) {
       if (member.address.name != overview.name) continue;
       // One that has only just started refuses until it hears the others.
-      const auto ask = [&] {
-        return ask_while(contact, member.address, server::Vouch{}, server::still_reading_archive)
-            .name;
-      };
-      vouched.push_back(retry_for(overviews.size() > 1 ? 3s : 0s, ask));
+      const auto name = retry_for(overviews.size() > 1 ? 3s : 0s, [&] {
+        return vouch_for(contact, member.address, !vouched.empty());
+      });
+      if (name) vouched.push_back(*name);
     }
   }
   std::ranges::sort(vouched);
