@@ -207,10 +207,10 @@ TEST_F(Locks, OnAPageAreTheSameHoweverManyGrantsMadeThemAndWhoeverElseCame) {
       all.add(more);
       ASSERT_TRUE(table.acquire(a, page, more, {}));
     }
-    EXPECT_EQ(table.lock_of(a, page), all);
+    EXPECT_EQ(*table.lock_of(a, page), all);
     EXPECT_EQ(a.runs(), all.runs());
     ASSERT_TRUE(table.acquire(b, page, Lock::reading(ObjectSet(1000)), {}));
-    EXPECT_EQ(table.lock_of(a, page), all);
+    EXPECT_EQ(*table.lock_of(a, page), all);
     EXPECT_EQ(a.runs(), all.runs());
     EXPECT_EQ(a.lock_count(), 1U);
     table.revoke(a, page);

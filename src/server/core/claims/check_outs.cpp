@@ -327,7 +327,9 @@ std::optional<Failure> CheckOuts::unmet(const Session& session,
                  fmt::to_string(number)});
   }
   if (auto failure = lost_among(terms.relied_on())) return failure;
+  HashSet<FileId> passed;  // Each is compared with all of its check-outs.
   for (const FileId file : terms.dropped_files) {
+    if (!passed.insert(file).second) continue;
     if (auto failure = table_.obstacle(session.id, file)) return failure;
   }
   return std::nullopt;

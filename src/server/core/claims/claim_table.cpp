@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/steps.hpp"
 #include "core/claims/check_out_table.hpp"
 #include "model/limits.hpp"
 
@@ -16,27 +15,7 @@ std::size_t weight(const ClaimTable::Claim& claim) {
   return std::max<std::size_t>(ranges, 1);
 }
 
-auto interval_of(ObjectSet::Range range) {
-  return boost::icl::interval<std::uint64_t>::right_open(range.first,
-                                                         std::uint64_t{range.last} + 1);
-}
-
 }  // namespace
-
-void ClaimTable::Share::count(const ObjectSet& objects, std::int64_t change) {
-  steps_taken += objects.ranges().size();
-  for (const auto range : objects.ranges()) claims_by_serial.add({interval_of(range), change});
-}
-
-std::optional<Serial> ClaimTable::Share::overlap(const ObjectSet& objects) const {
-  for (const auto range : objects.ranges()) {
-    ++steps_taken;
-    const auto [first, last] = claims_by_serial.equal_range(interval_of(range));
-    if (first != last)
-      return std::max(range.first, static_cast<Serial>(boost::icl::first(first->first)));
-  }
-  return std::nullopt;
-}
 
 std::optional<Failure> ClaimTable::take(Owner owner, Claim claim) {
   const SessionId session = owner.first;
@@ -57,9 +36,7 @@ std::optional<Failure> ClaimTable::take(Owner owner, Claim claim) {
   ranges += weight(claim);
   const Claim& taken = claims_[owner] = std::move(claim);
   for (const auto& [page, objects] : taken.objects) {
-    Share& share = pages_[page][session];
-    share.parts[owner.second] = &objects;
-    share.count(objects, 1);
+    if (!objects.empty()) pages_[page][session].add(owner.second, objects);
   }
   return std::nullopt;
 }
@@ -68,11 +45,11 @@ void ClaimTable::release(Owner owner) {
   const auto claim = claims_.find(owner);
   if (claim == claims_.end()) return;
   for (const auto& claimed : claim->second.objects) {
+    if (claimed.objects.empty()) continue;
     auto& shares = pages_[claimed.page];
-    Share& share = shares[owner.first];
-    share.count(claimed.objects, -1);
-    share.parts.erase(owner.second);
-    if (share.parts.empty()) shares.erase(owner.first);
+    ClaimedRanges& share = shares[owner.first];
+    share.remove(owner.second, claimed.objects);
+    if (share.empty()) shares.erase(owner.first);
     if (shares.empty()) pages_.erase(claimed.page);
   }
   ranges_[owner.first].like(claim->second) -= weight(claim->second);
@@ -110,8 +87,8 @@ std::optional<Failure> ClaimTable::obstacle(SessionId session, PageId page,
   const auto* shares = find_in(pages_, page);
   if (shares == nullptr) return std::nullopt;
   for (const auto& [claimant, share] : *shares) {
-    const auto serial = claimant != session ? share.overlap(objects) : std::nullopt;
-    if (serial) return explain(claimant, share, object_id(page, *serial));
+    const auto found = claimant != session ? share.overlap(objects) : std::nullopt;
+    if (found) return explain(claimant, page, *found);
   }
   return std::nullopt;
 }
@@ -123,23 +100,22 @@ std::optional<Failure> ClaimTable::obstacle(
     const ObjectSet* objects = covered(page);
     if (objects == nullptr) continue;
     for (const auto& [claimant, share] : shares) {
-      const auto serial = is_rival(claimant) ? share.overlap(*objects) : std::nullopt;
-      if (serial) return explain(claimant, share, object_id(page, *serial));
+      const auto found = is_rival(claimant) ? share.overlap(*objects) : std::nullopt;
+      if (found) return explain(claimant, page, *found);
     }
   }
   return std::nullopt;
 }
 
-Failure ClaimTable::explain(SessionId claimant, const Share& share, ObjectId object) const {
+Failure ClaimTable::explain(SessionId claimant, PageId page, ClaimedRanges::Found found) const {
+  const ObjectId object = object_id(page, found.serial);
   if (abandoned(claimant)) {
     return Failure{
         Cause::unavailable,
         fmt::format("a claim on object {} is ending; try again shortly", fmt::underlying(object)),
         object};
   }
-  const auto part = std::ranges::find_if(
-      share.parts, [&](const auto& item) { return item.second->contains(serial_of(object)); });
-  const std::string& holder = claims_.at({claimant, part->first}).holder;
+  const std::string& holder = claims_.at({claimant, found.claim}).holder;
   return Failure{Cause::claimed,
                  fmt::format("object {} is claimed by {}; ask them to release it",
                              fmt::underlying(object), holder),

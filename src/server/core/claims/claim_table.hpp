@@ -5,8 +5,7 @@
 #include <string>
 #include <vector>
 
-#include <boost/icl/interval_map.hpp>
-
+#include "core/claims/claimed_ranges.hpp"
 #include "core/sessions/session.hpp"
 
 namespace strake::core {
@@ -57,15 +56,6 @@ class ClaimTable {
   [[nodiscard]] const std::map<Owner, Claim>& all() const { return claims_; }
 
  private:
-  // One session's claims on one page.
-  struct Share {
-    boost::icl::interval_map<std::uint64_t, std::int64_t> claims_by_serial;
-    std::map<Key, const ObjectSet*> parts;
-
-    void count(const ObjectSet& objects, std::int64_t change);
-    [[nodiscard]] std::optional<Serial> overlap(const ObjectSet& objects) const;
-  };
-
   // What one session has claimed.
   struct Ranges {
     std::size_t users = 0;
@@ -76,11 +66,11 @@ class ClaimTable {
     }
   };
 
-  [[nodiscard]] Failure explain(SessionId claimant, const Share& share, ObjectId object) const;
+  [[nodiscard]] Failure explain(SessionId claimant, PageId page, ClaimedRanges::Found found) const;
 
   const CheckOutTable* check_outs_;
   std::map<Owner, Claim> claims_;
-  HashMap<PageId, std::map<SessionId, Share>> pages_;
+  HashMap<PageId, std::map<SessionId, ClaimedRanges>> pages_;
   HashMap<SessionId, Ranges> ranges_;
   HashSet<SessionId> abandoned_;
   std::multimap<Time, SessionId> lapses_;

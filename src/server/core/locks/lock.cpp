@@ -19,6 +19,18 @@ void widen(Scope& scope, const Scope& more) {
   scope.objects.add(more.objects);
 }
 
+// Each pair that touches makes one run of two.
+std::size_t runs_of_union(const ObjectSet& held, const ObjectSet& more) {
+  const auto is_apart = [](ObjectSet::Range low, ObjectSet::Range high) {
+    return std::uint64_t{low.last} + 1 < high.first;
+  };
+  std::size_t runs = held.ranges().size() + more.ranges().size();
+  for (const ObjectSet::Range range : more.ranges()) {
+    runs -= std::ranges::equal_range(held.ranges(), range, is_apart).size();
+  }
+  return runs;
+}
+
 // The objects that it keeps from every other writer, adders included.
 ObjectSet exclusive(const Lock& lock) {
   return lock.only_adds ? lock.write.objects.without(*lock.only_adds) : lock.write.objects;
@@ -54,7 +66,13 @@ bool Lock::covers(const Lock& other) const {
          (!only_adds || !only_adds->overlap(exclusive(other)));
 }
 
+std::size_t Lock::runs_with(const Lock& other) const {
+  return std::max(runs_of_union(read.objects, other.read.objects),
+                  runs_of_union(write.objects, other.write.objects));
+}
+
 void Lock::add(const Lock& other) {
+  steps_taken += (runs() + other.runs()) / runs_per_step;
   if (only_adds || other.only_adds) {
     ObjectSet written = write.objects;
     written.add(other.write.objects);

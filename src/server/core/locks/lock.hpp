@@ -61,8 +61,13 @@ struct Lock {
   // About what it takes to hold it, or to wait for it.
   [[nodiscard]] std::size_t weight() const { return weight_of(runs()); }
   [[nodiscard]] static std::size_t weight_of(std::size_t runs) { return 288 + 32 * runs; }
+  // Its runs() once `other` has been added. It takes time only by the size of `other`.
+  [[nodiscard]] std::size_t runs_with(const Lock& other) const;
   bool operator==(const Lock&) const = default;
 };
+
+// Copying or merging so many runs counts as one of `steps_taken`.
+inline constexpr std::size_t runs_per_step = 32;
 
 // A lock that is wanted on a page. It only points at its objects, so it costs nothing to make.
 struct Wish {

@@ -15,6 +15,9 @@ constexpr std::size_t writers_per_relay = 5;
 // Grants that are closer together than this share a date.
 constexpr Duration same_time = std::chrono::milliseconds(1);
 
+// Each look at a sole hold copies it or walks it, and one message may call for many looks.
+constexpr std::size_t most_runs_alone = 128;
+
 }  // namespace
 
 bool LockTable::acquire(Locker& locker, Granule granule, const Lock& lock, Time now) {
@@ -116,13 +119,13 @@ bool LockTable::holds(const Locker& locker, Granule granule) const {
   return slot != nullptr && (slot->sole == &locker || locker.holds_.contains(granule));
 }
 
-std::optional<Lock> LockTable::lock_of(const Locker& locker, Granule granule) const {
-  if (const Lock* lock = locker.lock_in_entry(granule)) return *lock;
+HeldLock LockTable::lock_of(const Locker& locker, Granule granule) const {
+  if (const Lock* lock = locker.lock_in_entry(granule)) return HeldLock(lock);
   const Slot* slot = find_in(slots_, granule);
-  if (slot == nullptr || slot->sole != &locker) return std::nullopt;
+  if (slot == nullptr || slot->sole != &locker) return HeldLock();
   Lock lock = locker.sole_.lock(slot->place);
   if (locker.released_reads_) lock.read = {};
-  return lock;
+  return HeldLock(std::move(lock));
 }
 
 std::span<LockTable::Hold* const> LockTable::next_holds(Locker& locker, std::size_t most) {
@@ -281,7 +284,8 @@ void LockTable::release_reads(Locker& locker, PageId page, const ObjectSet& obje
     return revoke(locker, Granule::of(page));
   const auto narrow = [&](Lock& lock) {
     locker.weight_ -= lock.weight();
-    for (const ObjectSet::Range range : objects.ranges()) lock.read.objects.remove(range);
+    steps_taken += lock.runs() / runs_per_step;
+    lock.read.objects = lock.read.objects.without(objects);
     locker.weight_ += lock.weight();
   };
   locker.runs_ -= hold.lock.runs();
@@ -323,7 +327,7 @@ bool LockTable::release(Locker& locker, std::size_t most) {
 LockTable::Entry* LockTable::grant_if_alone(Locker& locker, Wish& wish, Time now) {
   const Granule granule = Granule::of(wish.page);
   Slot& slot = slots_[granule];
-  if (!slot.entry && wish.adds == nullptr) {
+  if (!slot.entry && wish.adds == nullptr && wish.runs() <= most_runs_alone) {
     if (slot.sole != nullptr) vacate(slot);
     wish.first = slot.sole == nullptr;
     std::optional<SoleHolds::Place> place;
@@ -441,10 +445,12 @@ void LockTable::date_grant(Hold& hold, const Lock& lock, Time now) const {
   if (now - grants.back().when < same_time) return join(grants.back(), lock);
   append(now, lock);
   auto recent = grants.begin() + 1;
+  Lock old;  // The first may be large, so it is widened only once.
   for (; now - recent->when > memory_; ++recent) {
-    join(grants.front(), recent->lock);
+    old.add(recent->lock);
     weight -= recent->lock.weight();
   }
+  if (recent != grants.begin() + 1) join(grants.front(), old);
   grants.erase(grants.begin() + 1, recent);
 }
 

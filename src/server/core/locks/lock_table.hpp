@@ -49,6 +49,21 @@ struct Blocker {
   std::optional<Time> held_since;  // Nothing if it is only ahead in the queue.
 };
 
+// A look at a locker's lock, if it has one. It is good until the table next changes.
+class HeldLock {
+ public:
+  explicit HeldLock(const Lock* in_entry = nullptr) : in_entry_(in_entry) {}
+  explicit HeldLock(Lock sole) : sole_(std::move(sole)) {}
+
+  explicit operator bool() const { return sole_ || in_entry_ != nullptr; }
+  const Lock* operator->() const { return sole_ ? &*sole_ : in_entry_; }
+  const Lock& operator*() const { return *operator->(); }
+
+ private:
+  const Lock* in_entry_ = nullptr;
+  std::optional<Lock> sole_;  // A copy, since that is small.
+};
+
 // The lock manager: which transactions hold, and which wait for, each lockable unit (a *granule*).
 // Locking is two-version (core/locks/lock.hpp): readers go on beside a writer until it *certifies*,
 // which makes its write locks exclusive so that it can commit.
@@ -64,7 +79,8 @@ struct Blocker {
 // 7. A certifier looks again only at the granules where it was blocked, or where a reader has come.
 // 8. Once a release has begun, the locker's holds count for nothing, though they go in slices.
 // 9. Most pages only ever have one holder, who keeps its lock among its SoleHolds. An entry, with
-//    its queues, is made only when a second locker comes, or the first gives part of its lock up.
+//    its queues, is made only when a second locker comes, or the first gives part of its lock up,
+//    or the lock has many runs.
 // 10. While an object's writer is lenient, neither it nor its relay holds back a quick reader.
 // 11. Nor does a certifier hold back a reader that it already awaits, which would be a deadlock.
 class LockTable {
@@ -98,7 +114,7 @@ class LockTable {
   // Likewise an intention, for page locks that it has had `since`.
   void impose(Locker& locker, Granule granule, const Lock& intention, Time since);
   [[nodiscard]] bool holds(const Locker& locker, Granule granule) const;
-  [[nodiscard]] std::optional<Lock> lock_of(const Locker& locker, Granule granule) const;
+  [[nodiscard]] HeldLock lock_of(const Locker& locker, Granule granule) const;
 
   // Queues to turn X into C, IX into IC and SIX into SIC, for `most` more of the locks that have
   // entries. Says whether that was all of them.

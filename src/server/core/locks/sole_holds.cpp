@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/steps.hpp"
+
 namespace strake::core {
 namespace {
 
@@ -111,6 +113,7 @@ std::optional<Serial> SoleHolds::first_written(Place place, const ObjectSet& amo
 
 Lock SoleHolds::lock(Place place) const {
   const Grant& grant = grants_[place];
+  steps_taken += (grant.reads + grant.writes) / runs_per_step;
   return {{false, set_of(read_by(grant))}, {false, set_of(written_by(grant))}};
 }
 

@@ -140,7 +140,10 @@ bool Transactions::lock_at_once(Transaction& transaction, Wishes& wishes, Time n
     return false;
   }
   transaction.reserve(all.size());
-  for (; granted < all.size() && locks_.try_acquire(transaction, all[granted], now); ++granted) {
+  const std::uint64_t enough = steps_taken + settings_.steps_per_turn;
+  for (; granted < all.size() && steps_taken < enough &&
+         locks_.try_acquire(transaction, all[granted], now);
+       ++granted) {
     if (const Wish& wish = all[granted]; wish.read != nullptr)
       confirm(transaction, Granule::of(wish.page), *wish.read);
   }
@@ -180,11 +183,10 @@ bool Transactions::fits(const Transaction& transaction, const Transaction::Step&
   for (const Transaction::Wanted& wanted : rest) after += wanted.lock.runs();
   if (after <= settings_.locked_ranges) return true;
   after = before;  // They may join runs that it holds.
-  for (auto [granule, lock, first] : rest) {
+  for (const auto& [granule, lock, first] : rest) {
     if (hierarchy_.covers(transaction, granule, lock)) continue;
     const auto held = locks_.lock_of(transaction, granule);
-    if (held) lock.add(*held);
-    after += lock.runs() - (held ? held->runs() : 0);
+    after += held ? held->runs_with(lock) - held->runs() : lock.runs();
   }
   return after <= std::max(before, settings_.locked_ranges);
 }
@@ -221,9 +223,9 @@ Transactions::Progress Transactions::acquire(Transaction& transaction, Time now)
     return Progress::paused;
   }
   Transaction::Step& step = transaction.steps.front();
-  const std::size_t enough = step.granted + settings_.steps_per_turn;
+  const std::uint64_t enough = steps_taken + settings_.steps_per_turn;
   for (; step.granted < step.wanted.size(); ++step.granted) {
-    if (step.granted == enough) {
+    if (steps_taken >= enough) {
       probe<"locking paused">();
       recount(transaction);
       wake_at(transaction.id(), now);

@@ -3,9 +3,15 @@
 #include <algorithm>
 
 #include "base/probe.hpp"
+#include "base/steps.hpp"
 #include "core/transactions/transactions.hpp"
 
 namespace strake::core {
+namespace {
+
+constexpr std::size_t most_runs_expected = 128;
+
+}  // namespace
 
 void Transactions::expect(Transaction& transaction, std::vector<protocol::PageObjects> reads,
                           Time now) {
@@ -34,7 +40,10 @@ void Transactions::confirm_expected(Transaction& transaction, Granule granule,
       std::ranges::find(transaction.expected, granule.id, &protocol::PageObjects::page);
   if (expected == transaction.expected.end()) return;
   probe<"expected read confirmed">();
+  steps_taken += expected->objects.ranges().size() / runs_per_step;
   expected->objects = expected->objects.without(read);
+  // Each read would copy them all. It is always safe to keep a lock.
+  if (expected->objects.ranges().size() > most_runs_expected) expected->objects.clear();
 }
 
 void Transactions::stop_expecting(Transaction& transaction, Time now) {
