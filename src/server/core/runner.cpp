@@ -10,6 +10,16 @@ void answer_locked(Parts& core, const Transaction& transaction, MessageNumber re
                                                 transaction.owner.rights, std::move(denied)});
 }
 
+void answer_with_pages(Parts& core, Requester requester, FileId file, CommitNumber state) {
+  PageListing listing = core.occupancy.listing(file, core.publisher.witness().commit);
+  if (listing.stretches.size() == 1)
+    return core.sessions.reply(requester, listing.list(core.store, state));
+  core.sessions.reply_with(
+      requester, [listing = std::move(listing), state](Store& store, HostServices* /*unused*/) {
+        return listing.list(store, state);
+      });
+}
+
 void run_transaction(Parts& core, Transaction& transaction, Time now) {
   while (!transaction.steps.empty()) {
     core.waits.stand_aside_if_doomed(transaction, now);
@@ -23,8 +33,8 @@ void run_transaction(Parts& core, Transaction& transaction, Time now) {
       answer_locked(core, transaction, step.request, std::move(*fetch), std::move(step.denied),
                     waited);
     } else if (const auto* list = std::get_if<protocol::ListPages>(&step.then)) {
-      core.sessions.reply({transaction.session, step.request},
-                          core.occupancy.list(list->file, core.publisher.witness().commit));
+      answer_with_pages(core, {transaction.session, step.request}, list->file,
+                        core.publisher.witness().commit);
     }
   }
   using Phase = Transaction::Phase;

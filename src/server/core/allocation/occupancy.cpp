@@ -5,6 +5,7 @@
 #include <strake/errors.hpp>
 
 #include "base/probe.hpp"
+#include "base/steps.hpp"
 #include "model/limits.hpp"
 
 namespace strake::core {
@@ -18,19 +19,16 @@ constexpr std::size_t most_gauged = 4096;
 constexpr std::size_t gauges_per_build = 16;
 // A session that creates in more files than this is not followed in the rest.
 constexpr std::ptrdiff_t most_files_held = 256;
-
-void append(std::vector<PageRun>& runs, PageRun run) {
-  if (run.count == 0) return;
-  if (runs.empty() || runs.back().first + runs.back().count != run.first)
-    return runs.push_back(run);
-  runs.back().count += run.count;
-}
+constexpr std::size_t extents_per_stretch = 256;
+// How many outdated stretches one request may survey again.
+constexpr std::size_t most_surveyed = 4;
 
 }  // namespace
 
 Occupancy::Occupancy(SpaceMap& space, Store& store, bool hears_of_commits)
     : space_(space), store_(store), hears_of_commits_(hears_of_commits) {
   for (ExtentIndex index = 0; index < space.all().size(); ++index) {
+    surveys_of(space[index].file);
     if (is_system(space[index].file)) continue;
     marks_of(index).roomy = ~Pages() >> (extent_pages - space[index].pages);
     roomy_.emplace(space[index].file, index);
@@ -52,6 +50,7 @@ void Occupancy::suspect(PageId page) {
 
 void Occupancy::on_commit(const PageRedo& redo) {
   Marks& marks = marks_of(extent_of(redo.page));
+  if (redo.erases || marks.empty[redo.page % extent_pages]) outdate(extent_of(redo.page));
   marks.empty.reset(redo.page % extent_pages);
   if (!redo.erases && redo.growth == 0) return;
   marks.occupied.set(redo.page % extent_pages, redo.growth > 0);
@@ -70,31 +69,83 @@ std::optional<std::size_t> Occupancy::gauge(PageId page, std::size_t& budget) tr
 
 // The size may be that of a commit yet to be visible. If so the page is listed, and on_commit()
 // takes the mark away before any state has that commit.
-bool Occupancy::is_empty(PageId page, CommitNumber state, std::size_t& budget) {
-  Marks& marks = marks_of(extent_of(page));
-  const std::size_t place = page % extent_pages;
-  if (!marks.empty[place] && !marks.occupied[place] && budget > 0) {
+bool Occupancy::gauge_unknown(ExtentIndex extent, std::size_t& budget) {
+  Marks& marks = marks_of(extent);
+  const std::uint32_t pages = space_[extent].pages;
+  const auto knows_all = [&] { return (marks.empty | marks.occupied).count() == pages; };
+  if (!hears_of_commits_ || knows_all()) return true;
+  for (std::uint32_t place = 0; place < pages && budget > 0; ++place) {
+    if (marks.empty[place] || marks.occupied[place]) continue;
+    ++steps_taken;
     --budget;
-    if (const auto size = gauge(page, budget))
+    if (const auto size = gauge(extent * extent_pages + place, budget))
       (*size == 0 ? marks.empty : marks.occupied).set(place);
   }
-  return marks.empty[place] && store_.head(page) <= state;
+  return knows_all();
 }
 
-protocol::PageList Occupancy::list(FileId file, CommitNumber state) {
-  protocol::PageList list;
-  std::size_t budget = most_gauged;
-  for (const ExtentIndex index : space_.extents_of(file)) {
-    const PageRun all{index * extent_pages, space_[index].pages};
-    if (!hears_of_commits_ || marks_of(index).occupied.count() == all.count) {
-      append(list.runs, all);
+std::pair<std::shared_ptr<const Stretch>, bool> Occupancy::survey(FileId file, std::size_t number,
+                                                                  CommitNumber visible,
+                                                                  std::size_t& budget) {
+  const auto& extents = space_.extents_of(file);
+  const std::size_t end = std::min(extents.size(), (number + 1) * extents_per_stretch);
+  Stretch stretch{.visible = visible};
+  bool knows_all = true;
+  for (std::size_t i = number * extents_per_stretch; i < end; ++i) {
+    ++steps_taken;
+    knows_all &= gauge_unknown(extents[i], budget);
+    const PageRun all{extents[i] * extent_pages, space_[extents[i]].pages};
+    const Pages& empty = marks_[extents[i]].empty;
+    if (empty.none() || empty.count() == all.count) {
+      stretch.append(all, empty.any());
       continue;
     }
-    for (PageId page = all.first; page - all.first < all.count; ++page) {
-      append(is_empty(page, state, budget) ? list.empty : list.runs, {page, 1});
-    }
+    for (std::uint32_t place = 0; place < all.count; ++place)
+      stretch.append({all.first + place, 1}, empty[place]);
   }
-  return list;
+  return {std::make_shared<const Stretch>(std::move(stretch)), knows_all};
+}
+
+Occupancy::Surveys* Occupancy::surveys_of(FileId file) {
+  const std::size_t count = (space_.extents_of(file).size() - 1) / extents_per_stretch;
+  if (count == 0) return nullptr;
+  Surveys& surveys = surveys_[file];
+  for (std::size_t number = surveys.stretches.size(), budget = 0; number < count; ++number) {
+    surveys.stretches.push_back(survey(file, number, 0, budget).first);
+    surveys.outdated.insert(number);
+  }
+  return &surveys;
+}
+
+void Occupancy::outdate(ExtentIndex extent) {
+  const FileId file = space_[extent].file;
+  Surveys* const surveys = find_in(surveys_, file);
+  if (surveys == nullptr) return;
+  const auto& extents = space_.extents_of(file);
+  const auto place = std::ranges::lower_bound(extents, extent) - extents.begin();
+  const std::size_t number = static_cast<std::size_t>(place) / extents_per_stretch;
+  if (number < surveys->stretches.size()) surveys->outdated.insert(number);
+}
+
+PageListing Occupancy::listing(FileId file, CommitNumber visible) {
+  PageListing listing;
+  std::size_t budget = most_gauged;
+  if (Surveys* const surveys = surveys_of(file)) {
+    auto& [stretches, outdated, next] = *surveys;
+    for (std::size_t left = std::min(most_surveyed, outdated.size()); left > 0 && budget > 0;
+         --left) {
+      const auto later = outdated.lower_bound(next);
+      const std::size_t number = later != outdated.end() ? *later : *outdated.begin();
+      auto [stretch, knows_all] = survey(file, number, visible, budget);
+      stretches[number] = std::move(stretch);
+      if (knows_all) outdated.erase(number);
+      next = number + 1;
+    }
+    listing.stretches = stretches;
+    steps_taken += stretches.size();
+  }
+  listing.stretches.push_back(survey(file, listing.stretches.size(), visible, budget).first);
+  return listing;
 }
 
 // The lowest pages come first, so that a file that shrinks empties its highest.
@@ -141,6 +192,7 @@ std::optional<protocol::FreshPages> Occupancy::take_pages(std::uint64_t session,
   } else {
     given = space_.take_pages(file, count);
   }
+  if (given) surveys_of(given->file);
   if (!given || is_system(given->file) ||
       std::distance(held_.lower_bound({session, {}}), held_.lower_bound({session + 1, {}})) >=
           most_files_held) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "core/allocation/page_listing.hpp"
 #include "core/allocation/space_map.hpp"
 #include "store/store.hpp"
 
@@ -14,6 +15,7 @@ namespace strake::core {
 //
 // 1. A page is called empty only if it is, from its last commit through the visible state.
 // 2. A vacancy is a hint: it comes with new serials, so filling one twice only makes a large page.
+// 3. A large file's listing is kept in stretches, and each request brings a few up to date.
 class Occupancy {
  public:
   // Unless it `hears_of_commits`, it calls no page empty.
@@ -21,8 +23,8 @@ class Occupancy {
 
   // Call before the commit becomes visible.
   void on_commit(const PageRedo& redo);
-  // The file's pages in a state that is, or was, visible.
-  [[nodiscard]] protocol::PageList list(FileId file, CommitNumber state);
+  // Good for the state that is `visible`, and for earlier ones.
+  [[nodiscard]] PageListing listing(FileId file, CommitNumber visible);
 
   // Up to `count` pages of `file` with room in them or, failing that, as SpaceMap::take_pages. The
   // session has used up what it was given for this file before.
@@ -42,11 +44,27 @@ class Occupancy {
     Pages held;      // A session is filling them.
   };
 
+  // The stretches of a file that no longer grow, since it has extents beyond them.
+  struct Surveys {
+    std::vector<std::shared_ptr<const Stretch>> stretches;
+    std::set<std::size_t> outdated;  // Those of which more is known by now, or might be.
+    std::size_t next = 0;            // They take turns.
+  };
+
   [[nodiscard]] Marks& marks_of(ExtentIndex extent);
   void suspect(PageId page);
   // Nothing if that would take the disk, or if the page is damaged.
   [[nodiscard]] std::optional<std::size_t> gauge(PageId page, std::size_t& budget);
-  [[nodiscard]] bool is_empty(PageId page, CommitNumber state, std::size_t& budget);
+  // Says whether it then knows of each page.
+  bool gauge_unknown(ExtentIndex extent, std::size_t& budget);
+  // Gives one of a file's stretches, and says whether it knows of each page there.
+  [[nodiscard]] std::pair<std::shared_ptr<const Stretch>, bool> survey(FileId file,
+                                                                       std::size_t number,
+                                                                       CommitNumber visible,
+                                                                       std::size_t& budget);
+  // Keeps those that the file has grown beyond. Null if there are none.
+  Surveys* surveys_of(FileId file);
+  void outdate(ExtentIndex extent);
   [[nodiscard]] std::vector<protocol::Vacancy> find_vacancies(FileId file, std::uint32_t count);
 
   SpaceMap& space_;
@@ -54,6 +72,7 @@ class Occupancy {
   const bool hears_of_commits_;
   std::vector<Marks> marks_;                        // By extent.
   std::set<std::pair<FileId, ExtentIndex>> roomy_;  // Those with any such page.
+  HashMap<FileId, Surveys> surveys_;
   std::map<std::pair<std::uint64_t, FileId>, std::vector<PageId>> held_;  // By session.
 };
 

@@ -62,7 +62,7 @@ void answer(const Exchange& exchange, const protocol::ListPages& list) {
   const auto& [core, session, requester, now] = exchange;
   if (!core.space.exists(list.file)) return exchange.reply(Exchange::no_such(list.file));
   if (const auto snapshot = session.mailbox().view(list.key)) {
-    return exchange.reply(core.occupancy.list(list.file, snapshot->commit()));
+    return answer_with_pages(core, requester, list.file, snapshot->commit());
   }
   if (Transaction* transaction = exchange.running_or_reply(list.key)) {
     add_step(exchange, *transaction,
