@@ -73,11 +73,16 @@ void RawClient::begin_frame(Buffer frame, std::size_t bytes) {
 }
 
 std::optional<protocol::ServerFrame> RawClient::receive() {
+  const auto frame = receive_frame();
+  if (!frame) return std::nullopt;
+  if (frame->kind != protocol::Frame::Kind::message) throw Malformed("it is not a whole message");
+  return decode<protocol::ServerFrame>(frame->bytes.bytes());
+}
+
+std::optional<protocol::Frame> RawClient::receive_frame() {
   try {
     for (;; wire_->await_input()) {
-      if (const auto frame = wire_->channel->receive(limits::server_frame)) {
-        return decode<protocol::ServerFrame>(frame->bytes());
-      }
+      if (auto frame = wire_->channel->receive_frame(limits::server_frame)) return frame;
     }
   } catch (const net::Disconnected&) {
     return std::nullopt;

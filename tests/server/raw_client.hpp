@@ -34,6 +34,8 @@ class RawClient {
 
   // Nothing once the server has hung up.
   [[nodiscard]] std::optional<protocol::ServerFrame> receive();
+  // Likewise, but it may be a LinkAck.
+  [[nodiscard]] std::optional<protocol::Frame> receive_frame();
   // Sends the message and waits for a reply, or for the Failure that ends the session.
   [[nodiscard]] protocol::Reply ask(const protocol::ClientMessage& message);
   // Reads until the server hangs up, and returns the reason that it gave, if any.

@@ -210,6 +210,20 @@ TEST_F(Turns, OfTheBacklogOnlyTrickleWhileThereIsAlwaysNews) {
   workers.reset();
 }
 
+TEST_F(Turns, BehindAreGivenToATaskThatIsInTheBacklogToo) {
+  start(1);
+  add_unwatched([this](PendingReply& self, Reasons reasons) {
+    if ((reasons & reason::woken) != 0) {
+      self.continue_later(PendingReply::Work::fresh);
+      self.continue_later();
+    } else if ((reasons & reason::spare) != 0) {
+      turns += (reasons & reason::start) != 0 ? 10 : 1;
+    }
+  })->wake();
+  EXPECT_TRUE(eventually([&] { return turns == 11; }));
+  workers.reset();
+}
+
 TEST_F(Turns, BehindDoNotKeepNewsOut) {
   start(1);
   add([](PendingReply& self, Reasons /*reasons*/) { self.continue_later(); })->continue_later();

@@ -141,6 +141,7 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
 void Client::take(protocol::ServerMessage message) {
   Session& session = current_->session;
   session.refuse_unknown(message.answers);
+  if (message.crowded.value) current_->failure_detector.on_crowded(now());
   current_->ids.note_adopted(message.notices.adopted);
   for (const CheckOutNumber number : message.notices.lapsed) check_outs_.remove(number);
   for (const protocol::Key watch : current_->feeds.take(message, session.id())) {

@@ -195,6 +195,7 @@ struct ServerMessage {
   Notices notices;
   std::vector<Answer> answers;
   MessageNumber held_back = 0;  // The first request whose reply waits for room on the link, if any.
+  Skippable<bool> crowded{};    // Some request waits in the backlog of an overloaded server.
 };
 
 // How a kind of frame of a later release is read. It is passed over, and has no number.

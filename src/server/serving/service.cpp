@@ -58,7 +58,7 @@ class Service::State {
   }
 
   // N7: anchors, then the core, then evictions. Says whether it needs the core. Throws Violation.
-  bool take(Session& session, protocol::ClientMessage& message) {
+  bool take(Session& session, protocol::ClientMessage& message, bool holds_view) {
     coherence::Holder& holder = session.holder();
     auto* fetch = std::get_if<protocol::Fetch>(&message.request);
     if (fetch != nullptr) check_limits(*fetch);
@@ -70,17 +70,19 @@ class Service::State {
       PageSource source(dependencies_.store, rights.get(), state, false, nullptr);
       aim_at_leaf(source, *fetch);
     }
+    if (auto& view = arrival->view; view && (holds_view || !arrival->for_core)) {
+      coherence::PendingReply reply{arrival->number,
+                                    std::move(*view).gathering_for(std::move(*fetch))};
+      holds_view ? session.hold_view(std::move(reply)) : holder.mailbox.post(std::move(reply));
+      message.request = std::monostate();
+    }
     const bool is_ping = std::holds_alternative<protocol::Ping>(message.request);
     const bool is_bare = std::holds_alternative<std::monostate>(message.request);
-    if (arrival->for_core || !(arrival->view || is_ping || is_bare)) {
+    if (arrival->for_core || !(is_ping || is_bare)) {
       gate_.submit(session, arrival->number, std::move(message));
       return true;
     }
-    if (auto& view = arrival->view) {
-      holder.mailbox.post({arrival->number, std::move(*view).gathering_for(std::move(*fetch))});
-    } else if (is_ping) {
-      holder.mailbox.post(arrival->number, protocol::Done{});
-    }
+    if (is_ping) holder.mailbox.post(arrival->number, protocol::Done{});
     session.finish_message(arrival->number, message.disclosure);
     return false;
   }
@@ -122,7 +124,7 @@ std::shared_ptr<Session> Service::on_open(std::shared_ptr<Transport> transport, 
   return session;
 }
 
-void Service::on_message(Session& session, protocol::ClientMessage message) {
+void Service::on_message(Session& session, protocol::ClientMessage message, bool holds_view) {
   state_->dependencies().traffic.messages_received.fetch_add(1, std::memory_order_relaxed);
   if (const Confirmations* confirmations = state_->confirmations()) {
     check(confirmations->cover(std::exchange(session.next_arrived(), never)),
@@ -130,7 +132,7 @@ void Service::on_message(Session& session, protocol::ClientMessage message) {
   }
   bool for_core = false;
   try {
-    for_core = state_->take(session, message);
+    for_core = state_->take(session, message, holds_view);
   } catch (const coherence::Violation& violation) {
     state_->gate().visit(
         [&](core::Core& core, Time now) { core.on_violation(session.holder().id, violation, now); },
@@ -142,6 +144,12 @@ void Service::on_message(Session& session, protocol::ClientMessage message) {
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): a session is opaque to the host.
 void Service::respond(Session& session) { session.respond(); }
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): likewise.
+bool Service::start_held_view(Session& session) { return session.start_held_view(); }
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): likewise.
+void Service::show_life(Session& session) { session.show_life(); }
 
 void Service::warm(const Session& session) {
   coherence::warm_to_write(coherence::hint_of(&session), sizeof session);
@@ -175,7 +183,7 @@ void Service::on_heartbeat(Session& session, Time heard) {
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): likewise.
 std::size_t Service::waiting_bytes(Session& session) {
-  return session.holder().mailbox.waiting_bytes();
+  return session.holder().mailbox.waiting_bytes() + session.held_bytes();
 }
 
 void Service::on_forced(Forced forced) {

@@ -111,8 +111,13 @@ class Service {
       std::shared_ptr<Transport> transport, core::Peer peer, const protocol::Hello& hello,
       std::size_t seats = std::numeric_limits<std::size_t>::max());
   // Runs it to its end on this thread, replies included, unless it needs the core while another
-  // thread has that.
-  void on_message(Session& session, protocol::ClientMessage message);
+  // thread has that. With `holds_view`, a view's fetch is taken in, but its reply is not begun.
+  void on_message(Session& session, protocol::ClientMessage message, bool holds_view = false);
+  // Begins the first reply that is held so, if any, and says whether there are more. For when
+  // on_message() may be called.
+  [[nodiscard]] bool start_held_view(Session& session);
+  // Sends a message though nothing is due, for a client whose Ping must wait.
+  void show_life(Session& session);
   // Whether on_message() may be called. If not, the transport hears once it may.
   [[nodiscard]] bool is_ready_for(Session& session);
   // Likewise, and after that, for a message that has arrived: on a standby, each waits for the

@@ -52,6 +52,26 @@ void Session::respond() {
   while (auto pending_reply = next_pending_reply()) run(std::move(*pending_reply));
 }
 
+void Session::hold_view(PendingReply pending_reply) {
+  held_views_.push(std::move(pending_reply));
+  holds_views_ = true;
+}
+
+bool Session::start_held_view() {
+  if (held_views_.empty()) return false;
+  holder_->mailbox.post(held_views_.pop());
+  respond();
+  holds_views_ = !held_views_.empty();
+  return holds_views_;
+}
+
+void Session::show_life() {
+  latch_.lock();
+  owes_message_ = true;
+  latch_.unlock();
+  respond();
+}
+
 std::optional<PendingReply> Session::next_pending_reply() {
   const Latched latched(latch_);
   if (!transport_ || !holder_) return std::nullopt;
@@ -69,7 +89,7 @@ std::optional<PendingReply> Session::next_pending_reply() {
     std::exchange(transport_, nullptr)->close();
   } else if (pending_reply) {
     ++pending_replies_;
-  } else if (urgent) {
+  } else if (urgent || owes_message_) {
     if (!with_redo_.empty() && dependencies_.host.now() >= redo_until_) with_redo_.clear();
     coherence::RedoWish wish(dependencies_.store, with_redo_, nullptr);
     if (auto message = mailbox.compose(0, wish)) {
@@ -255,6 +275,7 @@ void Session::track(const Gathering& gathering, protocol::Pages& pages) {
 
 void Session::send(protocol::ServerMessage message) {
   message.seen = told_seen_ = seen_;
+  if (std::exchange(owes_message_, false) || holds_views_) message.crowded.value = true;
   dependencies_.traffic.messages_sent.fetch_add(1, std::memory_order_relaxed);
   dependencies_.traffic.failures.note(message, holder_->is_limited());
   transport_->send(std::move(message));

@@ -48,9 +48,16 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   void finish_message(protocol::MessageNumber number, const protocol::Disclosure& disclosure);
   // On a standby: since when its next message has waited, or `never`. For the thread that has that.
   [[nodiscard]] Time& next_arrived() { return next_arrived_; }
+  // New views' replies that are not to be begun yet. These three are for that thread too.
+  void hold_view(coherence::PendingReply pending_reply);
+  // Begins the first, if any, and says whether there are more.
+  [[nodiscard]] bool start_held_view();
+  [[nodiscard]] std::size_t held_bytes() const { return held_views_.weight(); }
   // Tells its transport to offer the next message again.
   void resume();
   void respond();
+  // Likewise, but says that the server is crowded, even if no message is due.
+  void show_life();
   void wake() override;
 
  private:
@@ -81,12 +88,15 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   std::shared_ptr<coherence::Holder> holder_;  // Set once, under the latch.
   std::atomic<Intake> intake_ = Intake::ready;
   Time next_arrived_ = never;
+  coherence::PendingReplyQueue held_views_;
+  std::atomic<bool> holds_views_ = false;  // For other threads.
 
   Latch latch_;
   std::shared_ptr<Transport> transport_ STRAKE_GUARDED_BY(latch_);  // Null once it is closed.
   protocol::MessageNumber seen_ STRAKE_GUARDED_BY(latch_) = 0;
   protocol::MessageNumber told_seen_ STRAKE_GUARDED_BY(latch_) = 0;  // In its last message.
   unsigned pending_replies_ STRAKE_GUARDED_BY(latch_) = 0;
+  bool owes_message_ STRAKE_GUARDED_BY(latch_) = false;
   std::vector<PageId> with_redo_ STRAKE_GUARDED_BY(latch_);  // As its last fetch said.
   Time redo_until_ STRAKE_GUARDED_BY(latch_);
   PackingBackoff backoff_ STRAKE_GUARDED_BY(latch_);

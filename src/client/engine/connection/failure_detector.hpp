@@ -30,26 +30,37 @@ class FailureDetector {
     timing_ = pinged_ = false;
   }
 
+  // Every client of a crowded server waits, and their Pings would take much of its time. The ones
+  // that renew a session are enough then.
+  void on_crowded(Time now) { crowded_until_ = now + crowd_remembered; }
+
   // True once for each silence.
   [[nodiscard]] bool take_ping(Time now) {
     return now >= next_tick() && !std::exchange(pinged_, true);
   }
   [[nodiscard]] bool aroused(Time now) const {
-    return silent_since_ != never && now - silent_since_ >= patience_ + 2 * round_trip_;
+    return silent_since_ != never &&
+           now - silent_since_ >= patience_ + 2 * round_trip_ + allowance();
   }
   // Whether it has been silent for longer than a standby that is alive keeps its readers waiting.
   [[nodiscard]] bool despairs(Time now) const { return aroused(now - standbys_patience); }
   // Before this, none of those is true.
   [[nodiscard]] Time next_tick() const {
-    return silent_since_ == never ? never : silent_since_ + ping_after + round_trip_;
+    return silent_since_ == never ? never : silent_since_ + ping_after + round_trip_ + allowance();
   }
 
  private:
+  [[nodiscard]] Duration allowance() const {
+    return silent_since_ < crowded_until_ ? crowd_allowance : Duration();
+  }
+
   static constexpr Duration ping_after = std::chrono::milliseconds(150);
   // Longer than a primary stalls for a dead standby, and over well before a successor may serve.
   static constexpr Duration least_patience = std::chrono::milliseconds(350);
   static constexpr Duration spread = std::chrono::milliseconds(200);
   static constexpr Duration standbys_patience = std::chrono::seconds(2);
+  static constexpr Duration crowd_allowance = std::chrono::seconds(1);
+  static constexpr Duration crowd_remembered = std::chrono::seconds(3);
 
   Duration patience_;
   // The shortest so far. It has a limit, since the only answers may have waited for a lock.
@@ -57,6 +68,7 @@ class FailureDetector {
   Time silent_since_ = never;  // While some request is unanswered.
   bool timing_ = false;        // That is when the oldest was sent.
   bool pinged_ = false;
+  Time crowded_until_ = Time::min();
 };
 
 }  // namespace strake::client

@@ -17,7 +17,9 @@ constexpr std::size_t messages_per_turn = 4;
 constexpr std::size_t slices_at_a_time = 3;
 constexpr std::size_t most_pages_in_front = 64;
 constexpr std::ptrdiff_t most_cold_pages_in_front = 16;
-constexpr std::size_t large_message = 32 * limits::kib;
+constexpr std::size_t large_message = NextMessages::most_bytes;
+// While it waits for a turn behind the others, it reads no more often than this.
+constexpr Duration listening_interval = std::chrono::milliseconds(100);
 
 // A reply that follows pages waits for these to cross the link, and for the rest of their frame.
 constexpr int most_unsent_in_kernel = 32 * limits::kib;
@@ -212,45 +214,73 @@ void Connection::read(Reasons reasons) {
   hung_up_ = hung_up_ || (reasons & reason::hung_up) != 0;
   unread_ = unread_ || (reasons & reason::readable) != 0;
   const bool behind = (reasons & reason::spare) != 0;
-  // A writer may be waiting for its answer to a callback, which would come after that message.
-  const bool called = (reasons & reason::woken) != 0 && next_ && begins_work(*next_);
-  if (postponed_ && !behind && !called) return;
+  if ((reasons & reason::start) != 0) {
+    next_.start_first();
+    may_start_view_ = true;
+  }
+  if (postponed_ && !behind) {
+    const Time now = LeaseClock::now();
+    if (now < listen_at_) return;
+    listen_at_ = now + listening_interval;
+    return exchange_heartbeats(/*may_read=*/true);
+  }
   postponed_ = false;
-  host_.recalling_ ? await_goodbye() : serve_messages(behind, !called && worker_is_crowded());
-  exchange_heartbeats();
+  if (may_start_view_) start_held_view();
+  host_.recalling_ ? await_goodbye() : serve_messages(behind);
+  exchange_heartbeats(/*may_read=*/!postponed_);
 }
 
-void Connection::serve_messages(bool behind, bool crowded) {
+void Connection::serve_messages(bool behind) {
+  using Course = NextMessages::Course;
+  serving::Service& service = host_.service_;
   for (std::size_t served = 0; !ending_ && has_next() && host_.may_serve(); ++served) {
-    if (!host_.service_.is_ready_for(*session_)) return;
-    if (!host_.service_.may_act_on_next(*session_)) return;
-    const bool fresh = fresh_work_.includes(*next_) && crowded;
-    const bool long_one = fresh || gives_way(*next_);
-    if (served == messages_per_turn || (long_one && (!behind || served > 0))) {
-      return postpone_reading(fresh ? Work::fresh : Work::begun);
+    if (!service.is_ready_for(*session_) || !service.may_act_on_next(*session_)) return;
+    const Course course = worker_is_crowded() ? look_ahead() : Course::serve;
+    if (course == Course::wait) return continue_later(Work::fresh);
+    if (served == messages_per_turn || (gives_way(next_.first()) && (!behind || served > 0))) {
+      return postpone_reading();
     }
-    host_.use_service([this] { host_.service_.on_message(*session_, std::move(*next_)); });
-    next_.reset();
+    const bool holds_view = course == Course::serve_early && begins_view(next_.first());
+    if (holds_view) continue_later(Work::fresh);
+    const auto message = next_.take_first();
+    host_.use_service([&] { service.on_message(*session_, std::move(*message), holds_view); });
   }
+}
+
+NextMessages::Course Connection::look_ahead() {
+  for (bool more_came = false;; more_came = true) {
+    const NextMessages::Course course = next_.course();
+    if (course != NextMessages::Course::wait) return course;
+    if (may_take_in() && take_in()) continue;
+    // A client that hears nothing takes its server for dead, and calls the standbys.
+    if (more_came) host_.use_service([this] { host_.service_.show_life(*session_); });
+    return course;
+  }
+}
+
+void Connection::start_held_view() {
+  if (ending_ || !host_.service_.is_ready_for(*session_)) return;
+  may_start_view_ = false;
+  host_.use_service([this] {
+    if (host_.service_.start_held_view(*session_)) continue_later(Work::fresh);
+  });
 }
 
 void Connection::await_goodbye() {
   if (!std::exchange(recalled_, true)) send(host_.recall_notice_);
   do {
-    next_.reset();
-    take_in();
-  } while (next_);
+    next_ = {};
+  } while (take_in());
   if (said_goodbye_) close();
 }
 
 bool Connection::has_next() {
-  if (next_) return true;
+  if (!next_.empty()) return true;
   if (untaken_ > 0) {
     if (!host_.service_.is_ready_for(*session_)) return false;
     untaken_ = 0;
   }
-  if (may_take_in()) take_in();
-  return next_ != nullptr;
+  return may_take_in() && take_in();
 }
 
 bool Connection::may_take_in() {
@@ -264,28 +294,30 @@ bool Connection::may_take_in() {
   return has_room();  // The last reply may have gone just before that.
 }
 
-void Connection::take_in() {
+bool Connection::take_in() {
   const Latched hold(latch_);
   std::optional<Buffer> message = intake_.next();
   while (!message && read_frame()) message = intake_.next();
-  if (!message) return;
+  if (!message) return false;
   // NOLINTNEXTLINE(modernize-make-unique): this way it is decoded in place.
-  next_.reset(
+  std::unique_ptr<protocol::ClientMessage> decoded(
       new auto(decode<protocol::ClientMessage>(Decoder(*message, message->size() / 4 * 3))));
-  said_goodbye_ = std::holds_alternative<protocol::Goodbye>(next_->request);
+  said_goodbye_ = std::holds_alternative<protocol::Goodbye>(decoded->request);
   if (message->size() > large_message) untaken_ = message->size();
+  next_.add(std::move(decoded), message->size());
+  return true;
 }
 
 // Messages that must wait are read too, as far as the client's window goes, since heartbeats may be
 // behind them.
-void Connection::exchange_heartbeats() {
+void Connection::exchange_heartbeats(bool may_read) {
   std::optional<Time> heard;
   {
     const Latched hold(latch_);
     if (ending_) return;
-    while (!postponed_ && intake_.has_room() && read_frame()) {
+    while (may_read && intake_.has_room() && read_frame()) {
     }
-    if (disconnected_ && !next_ && !intake_.waiting()) ending_ = true;
+    if (disconnected_ && next_.empty() && !intake_.waiting()) ending_ = true;
     heard = intake_.take_heard();
     net::Channel& channel = *incoming_client_->channel;
     const bool is_due = intake_.owes_ack() && channel.backlog() < net::Channel::slice;
@@ -316,9 +348,9 @@ bool Connection::read_frame() {
   return false;
 }
 
-void Connection::postpone_reading(Work work) {
-  postponed_ = true;
-  continue_later(work);
+void Connection::postpone_reading() {
+  if (!std::exchange(postponed_, true)) listen_at_ = LeaseClock::now() + listening_interval;
+  continue_later();
 }
 
 void Connection::finish() {
@@ -343,7 +375,7 @@ void Connection::finish() {
     memory_.let_go();
     session.swap(session_);
   }
-  next_.reset();
+  next_ = {};
   if (session) host_.use_service([&] { host_.service_.on_close(*session); });
   session.reset();
   host_.forget(id_, said_goodbye_);

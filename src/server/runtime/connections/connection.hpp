@@ -25,7 +25,8 @@ class ServiceHost;
 // 3. Frames on their way in or out draw on a pool that all connections share. While that is tight,
 //    it builds one frame at a time. If that runs out, the greediest account's connections end.
 //
-// Heartbeats and their acks wait for none of that, nor for the core or the disk.
+// Heartbeats and their acks wait for none of that, nor for the core or the disk. In a crowd, fresh
+// work waits in the backlog, and NextMessages keeps it from holding up the connection's other work.
 class Connection final : public Task, public serving::Transport {
  public:
   Connection(std::uint64_t id, IncomingClient incoming_client, ServiceHost& host);
@@ -54,14 +55,18 @@ class Connection final : public Task, public serving::Transport {
   // Says whether the service should hear that it may build pages again.
   [[nodiscard]] bool write(Reasons reasons);
   void read(Reasons reasons);
-  void serve_messages(bool behind, bool crowded);
+  void serve_messages(bool behind);
+  // Decodes what has come behind a fresh message, until that decides its course.
+  [[nodiscard]] NextMessages::Course look_ahead();
+  void start_held_view();
   void await_goodbye();
   [[nodiscard]] bool has_next();
   // Whether few enough replies are waiting to be built or sent.
   [[nodiscard]] bool may_take_in();
-  void take_in();
-  void exchange_heartbeats();
-  void postpone_reading(Work work = Work::begun);
+  // Says whether there was a message.
+  bool take_in();
+  void exchange_heartbeats(bool may_read);
+  void postpone_reading();
   void finish();
 
   // Passes a frame from the socket to the intake, and says whether there was one.
@@ -80,15 +85,16 @@ class Connection final : public Task, public serving::Transport {
   const coherence::Hint tls_hint_;
 
   // These belong to the task's turns.
-  std::unique_ptr<protocol::ClientMessage> next_;  // It has been taken in, and waits.
+  NextMessages next_;
   bool watched_ = false;
   bool unread_ = true;  // More may have come than has been read.
   bool hung_up_ = false;
   bool recalled_ = false;
   bool said_goodbye_ = false;
-  bool disconnected_ = false;  // Only what waits in `intake_` is left.
-  bool postponed_ = false;     // It reads no more until its turn behind the others.
-  FreshMessages fresh_work_;
+  bool disconnected_ = false;    // Only what waits in `intake_` is left.
+  bool postponed_ = false;       // It reads no more until its turn behind the others.
+  Time listen_at_;               // But for heartbeats, from then on.
+  bool may_start_view_ = false;  // Its turn in the backlog has come.
 
   std::atomic<bool> ousted_ = false;     // By the pool.
   std::atomic<bool> ending_ = false;     // Changes under the latch.

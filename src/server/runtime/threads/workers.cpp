@@ -37,10 +37,11 @@ constexpr std::size_t crowd_in_front = 4;
 constexpr std::size_t crowd = 8;
 
 // A task's state is its pending reasons, and these.
-constexpr std::uint8_t running = 32;
-constexpr std::uint8_t waits_behind = 64;
-constexpr std::uint8_t absent = 128;
-constexpr std::uint8_t any_reason = running - 1;
+constexpr std::uint16_t running = 64;
+constexpr std::uint16_t waits_behind = 128;
+constexpr std::uint16_t waits_in_backlog = 256;
+constexpr std::uint16_t absent = 512;
+constexpr std::uint16_t any_reason = running - 1;
 
 Reasons reasons_in(const epoll_event& event) {
   Reasons reasons = 0;
@@ -327,11 +328,14 @@ class Scheduler {
   // Takes its reasons. There are none if it has left, or if another worker is running it, who will
   // then give it another turn.
   static Reasons begin_turn(Task& task, Place place) {
-    for (std::uint8_t was = task.state_;;) {
-      if (place != Place::front && (was & waits_behind) == 0) return 0;
-      const std::uint8_t now = place != Place::front ? (was & ~waits_behind) | reason::spare : was;
+    const bool starts = place == Place::backlog;
+    const std::uint16_t line = starts ? waits_in_backlog : waits_behind;
+    const Reasons given = starts ? reason::spare | reason::start : reason::spare;
+    for (std::uint16_t was = task.state_;;) {
+      if (place != Place::front && (was & line) == 0) return 0;
+      const std::uint16_t now = place != Place::front ? (was & ~line) | given : was;
       const Reasons reasons = (now & (running | absent)) == 0 ? now & any_reason : 0;
-      const std::uint8_t next = reasons != 0 ? (now & ~reasons) | running : now;
+      const std::uint16_t next = reasons != 0 ? (now & ~reasons) | running : now;
       if (task.state_.compare_exchange_weak(was, next)) return reasons;
     }
   }
@@ -366,7 +370,8 @@ void Task::wake() {
 
 void Task::continue_later(Work work) {
   using enum Scheduler::Place;
-  if ((state_ & absent) != 0 || (state_.fetch_or(waits_behind) & waits_behind) != 0) return;
+  const std::uint16_t line = work == Work::begun ? waits_behind : waits_in_backlog;
+  if ((state_ & absent) != 0 || (state_.fetch_or(line) & line) != 0) return;
   scheduler_->line_up(*this, work == Work::begun ? behind : backlog);
 }
 

@@ -23,6 +23,7 @@ inline constexpr Reasons writable = 2;
 inline constexpr Reasons hung_up = 4;
 inline constexpr Reasons woken = 8;   // Task::wake() was called.
 inline constexpr Reasons spare = 16;  // It is the turn that Task::continue_later() asked for.
+inline constexpr Reasons start = 32;  // With that: it is the one for fresh work.
 }  // namespace reason
 
 // What a worker does for one socket or timer. Its turns come one at a time. Each should be short,
@@ -36,7 +37,8 @@ class Task : public std::enable_shared_from_this<Task> {
   // workers, and has not left.
   void wake();
   // Asks for a turn behind the tasks that have been woken or have news of their socket. Work that
-  // has begun may hold locks, so it has a line apart from the backlog of fresh work.
+  // has begun may hold locks, so it has a line apart from the backlog of fresh work. A task may be
+  // in both.
   enum class Work : std::uint8_t { begun, fresh };
   void continue_later(Work work = Work::begun);
   // During a turn: whether work is arriving faster than the workers can do it.
@@ -55,7 +57,7 @@ class Task : public std::enable_shared_from_this<Task> {
   // The task hears that its descriptor is readable or writable only when it becomes so.
   virtual void run(Reasons reasons) = 0;
 
-  std::atomic<std::uint8_t> state_;
+  std::atomic<std::uint16_t> state_;
   // Set before it is first present.
   Scheduler* scheduler_ = nullptr;
   std::uint64_t number_ = 0;
