@@ -10,6 +10,6 @@ A colleague added 10, the update added 1, and 100 came to 101. With a prefetch, 
 **Fix.** A fetch is judged once, and carries its rights and the list of denied pages to that thread. A grant overrules the updates that have been denied a lock. See [231](../231-one-set-of-rights.md).
 It is all at the server, so libraries of 0.5.0 are safe.
 
-**Test.** `ChangingRights.AGrantWhileAFetchWaitsLosesNoUpdate`. Without the fix, two increments come to 1.
+**Test.** `ChangingRights.AGrantWhileAFetchWaitsLosesNoUpdate`. Without the fix, two increments come to 1. The [seeds with limited accounts](../232-limited-accounts-in-the-seeds.md) find it too.
 
 **Cost.** An update that was denied something is run again if its account is granted anything meanwhile.

@@ -58,8 +58,9 @@ class Subcontractors::Hand {
     return;
   } catch (const Claimed&) {
     return;
-  } catch (const ClaimLost&) {
-    return;
+  } catch (const ClaimLost& error) {  // It is the news of another thread's claim.
+    world_.record(
+        history::Refusal{world_.machine, world_.process, error.object(), began_, world_.now()});
   } catch (const OutcomeUnknown&) {
     return;  // The auditor asks.
   } catch (const Error& error) {
