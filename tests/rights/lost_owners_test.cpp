@@ -170,6 +170,17 @@ TEST_F(LostOwners, ASurveyThatMeetsDamageFailsAndCanBeRepeated) {
   expect_rights_hold();
 }
 
+TEST_F(LostOwners, DamageThatOnlyARevisionStillHasBarsNoGrant) {
+  lose_all_and_damage_a_page();
+  std::ignore = admin.create_revision("damaged");
+  EXPECT_THAT(ask({"lost", "--erase"}), fails(corrupt, ""));
+  const Ran granted = ask(granting);
+  EXPECT_THAT(granted, succeeds());
+  EXPECT_THAT(granted.err, HasSubstr("a revision is damaged"));
+  Database fresh = Database::connect(sub_url);
+  EXPECT_TRUE(fresh.view([&](View& view) { return view.lookup(deck.index, deck.key(1400)); }));
+}
+
 TEST_F(LostOwners, WhatIsPutBackAfterASurveyGetsItsOwner) {
   lose_all_and_damage_a_page();
   must({"lost", "--erase"});

@@ -53,6 +53,25 @@ TEST_F(ExpiringRevisions, ARestartedServerDropsOneOnlyOnceAClientHasCommitted) {
   EXPECT_THAT(names(), ElementsAre());
 }
 
+TEST_F(ExpiringRevisions, ARestartedServerDropsOneOnceAFullDiskHasRefusedASave) {
+  a.db.create_revision("nightly", 2min);
+  server.disk().set_capacity(server.disk().used_bytes());
+  const std::string large(300'000, 'x');
+  const auto grow = [&] {
+    b.db.update([&](Transaction& txn) { txn.create(file, bytes_of(large)); });
+  };
+  const auto fill = [&] {
+    for (int i = 0; i < 1000; ++i) grow();
+  };
+  ASSERT_THROW(fill(), StorageFull);
+  restart_server();
+  pass_time(5min);
+  EXPECT_THAT(names(), ElementsAre("nightly"));
+  ASSERT_THROW(grow(), StorageFull);
+  pass(1s);
+  EXPECT_THAT(names(), ElementsAre());
+}
+
 TEST_F(ExpiringRevisions, OneThatHasExpiredNeverKeepsANewOneFromItsName) {
   const Revision first = a.db.create_revision("nightly", 2min);
   EXPECT_THROW(a.db.create_revision("nightly", 2min), AlreadyExists);

@@ -109,6 +109,50 @@ TEST(StoredAccounts, SurviveAPowerCutAtEveryOperation) {
   EXPECT_GT(n, 500);
 }
 
+// A store's answer shares the grants that it has, so it can have replayed none of them.
+TEST(StoredAccounts, AreNotReplayedForEachUse) {
+  Register site(6);
+  const auto grant = [&](const std::string& who, std::uint64_t file) {
+    return site.change(NotedGrantChange{GrantGiven{{who, {Resource::Kind::file, file}}}});
+  };
+  for (std::uint64_t file = 0; file < 50; ++file) ASSERT_EQ(grant("ann", file), Admission::granted);
+  ASSERT_EQ(site.change(NotedGrantChange{GroupJoined{"welders", {"bob", "ann", "bob"}}}),
+            Admission::granted);
+  const Grants before = site.rig.store->accounts().value().grants;
+  ASSERT_EQ(grant("bob", 1), Admission::granted);
+  const Grants after = site.rig.store->accounts().value().grants;
+  EXPECT_EQ(after.given_to("ann").data(), before.given_to("ann").data());
+  EXPECT_EQ(after.group("welders"), before.group("welders"));
+  EXPECT_THAT(after.group("welders")->members, testing::ElementsAre("ann", "bob"));
+
+  ASSERT_EQ(site.change(AccountRevoked{"ann"}), Admission::granted);
+  EXPECT_EQ(after.given_to("ann").size(), 50);
+  EXPECT_EQ(after.group("welders")->members.size(), 2);
+  site.restart();
+  EXPECT_EQ(site.rig.store->accounts().value().grants, site.model.back().grants);
+}
+
+TEST(StoredAccounts, ForgetTheRecordsThatNoSnapshotNeeds) {
+  Register site(7);
+  site.churn(10);
+  site.rig.churn(1);
+  std::optional<Snapshot> old = site.rig.store->newest();
+  const std::uint64_t revision = site.model.size();
+  site.rig.churn(1);
+  const std::uint64_t checkpoints = site.rig.store->status().checkpoints;
+  while (site.rig.store->status().checkpoints < checkpoints + 3 && !old->expired()) {
+    ASSERT_EQ(site.add(std::to_string(site.model.size())), Admission::granted);
+    site.rig.store->maintain();
+  }
+  EXPECT_EQ(site.rig.store->accounts_at(*old).value().revision, revision);
+
+  const Snapshot unheld(old->commit(), nullptr);
+  old.reset();
+  site.churn(100);
+  EXPECT_GT(site.rig.store->accounts_at(unheld).value().revision, revision);
+  site.expect_as_modelled(site.rig.store->accounts_at(unheld).value());
+}
+
 TEST(StoredAccounts, AreReadBesideAStoreThatIsAtWork) {
   Register site(4);
   site.churn(20);

@@ -1,6 +1,8 @@
 #pragma once
 #include <compare>
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -70,9 +72,18 @@ struct GroupDropped {
 
 using GrantChange = std::variant<GrantGiven, GrantTaken, GroupJoined, GroupLeft, GroupDropped>;
 
-struct Grants {
-  std::vector<Grant> all;            // Sorted.
-  std::vector<AccountGroup> groups;  // Sorted by name.
+// Copies share the grants of each account and group, and the members of each group, until one of
+// them changes those. So neither a copy nor a change costs as much as all the grants.
+class Grants {
+ public:
+  struct Encoded {
+    std::vector<Grant> all;            // Sorted.
+    std::vector<AccountGroup> groups;  // Sorted by name.
+  };
+  [[nodiscard]] static Grants parse(const Encoded& encoded);
+  [[nodiscard]] Encoded encoded() const { return {all(), groups()}; }
+  [[nodiscard]] std::vector<Grant> all() const;
+  [[nodiscard]] std::vector<AccountGroup> groups() const;
 
   void apply(const GrantChange& change);
   // For an account that is revoked, so that the next to have its name inherits nothing.
@@ -86,7 +97,20 @@ struct Grants {
   // The account's own, and those of its groups.
   [[nodiscard]] std::vector<Grant> held_by(const std::string& account) const;
 
-  bool operator==(const Grants&) const = default;
+  bool operator==(const Grants& other) const;
+
+ private:
+  template <class Part>
+  using ByName = std::map<std::string, std::shared_ptr<Part>, std::less<>>;
+
+  void carry_out(const GrantGiven& given);
+  void carry_out(const GrantTaken& taken);
+  void carry_out(const GroupJoined& joined);
+  void carry_out(const GroupLeft& left);
+  void carry_out(const GroupDropped& dropped);
+
+  ByName<std::vector<Grant>> given_;  // Each is sorted, and not empty.
+  ByName<AccountGroup> groups_;
 };
 
 // Null if the change is to a group.

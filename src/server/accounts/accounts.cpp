@@ -69,12 +69,12 @@ std::string hash_of(const Keys& keys) { return net::derive_secret(keys.accounts,
 
 Json to_json(const Grants& grants) {
   Json all = Json::array();
-  for (const auto& [who, resource, right] : grants.all) {
+  for (const auto& [who, resource, right] : grants.all()) {
     all.push_back({who, name_of(right), resource.kind == Resource::Kind::file ? "file" : "index",
                    resource.id});
   }
   Json groups = Json::object();
-  for (const auto& [name, members] : grants.groups) groups[name] = members;
+  for (const auto& [name, members] : grants.groups()) groups[name] = members;
   return {{"all", all}, {"groups", groups}};
 }
 

@@ -217,6 +217,10 @@ void replace_file(const Directory& folder, const std::string& name, std::string_
 
 void replace_file(const Directory& folder, const std::string& name, const FillFile& fill) {
   fill_draft(folder, name, fill);
+  commit_draft(folder, name);
+}
+
+void commit_draft(const Directory& folder, const std::string& name) {
   try {
     folder.rename(draft_of(name), name);
   } catch (const DiskError&) {

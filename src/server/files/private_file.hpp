@@ -89,6 +89,8 @@ template <class Parse>
 [[nodiscard]] inline std::string draft_of(const std::string& name) { return name + ".new"; }
 // Gives the draft this text and the file's owner and mode, or fails and leaves no draft.
 void write_draft(const Directory& folder, const std::string& name, std::string_view text);
+// Durably puts that draft in the place of the file, or fails and leaves no draft.
+void commit_draft(const Directory& folder, const std::string& name);
 // Durably gives the file this text. A reader, or a crash, finds all of the old or all of the new.
 // Whoever could read the old file can read the new one, or else nothing is changed.
 void replace_file(const Directory& folder, const std::string& name, std::string_view text);

@@ -355,6 +355,29 @@ void Folder::become_home(const std::vector<Lineage>& replaced) const try {
   if (!std::ranges::all_of(replaced, is_listed) || objection_to(*this)) throw;
 }
 
+// An old snapshot must not get a list that outranks the current folder, so the history changes
+// first. But a witness that knows this generation refuses it with another history, so the lineage
+// must be sure of its room by then.
+void Folder::begin_history(Disk& disk, std::uint64_t history, std::vector<Lineage> replaced) const {
+  try {
+    draft_new_lineage(directory_, origin(), replaced);
+  } catch (const DiskError&) {
+    for (const Anchor& anchor : Anchors(origin(), directory_).all())
+      replaced.push_back(anchor.evidence.lineage);
+    const Lineage own = lineage_of(directory_);
+    const auto is_listed = [&](const Lineage& other) { return own.replaces(other.generation); };
+    if (!std::ranges::all_of(replaced, is_listed)) throw;
+    return Store::adopt(disk, history);
+  }
+  try {
+    Store::adopt(disk, history);
+  } catch (const Error&) {
+    directory_.remove(draft_of(lineage_file));
+    throw;
+  }
+  commit_draft(directory_, lineage_file);
+}
+
 void Folder::adopt(bool new_history, std::vector<Lineage> replaced) const {
   PosixDisk disk(directory_);
   for (const std::string& file : own_files()) {
@@ -367,9 +390,11 @@ void Folder::adopt(bool new_history, std::vector<Lineage> replaced) const {
   if (new_history) {
     std::ranges::move(lineages_in_archive(*this, found, read_link(directory_).archive),
                       std::back_inserter(replaced));
+    begin_history(disk, *history, replaced);
+  } else {
+    Store::adopt(disk, std::nullopt);
+    if (!MemberFile::is_in(directory_)) become_home(replaced);
   }
-  Store::adopt(disk, history);
-  if (new_history || !MemberFile::is_in(directory_)) become_home(replaced);
   // A server of 0.1 may have given an archive files, but none of this history.
   if (history && is_inherited() && !ArchiveState::is_in(directory_)) {
     ArchiveState::blank(*history).write(directory_);

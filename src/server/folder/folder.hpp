@@ -96,6 +96,7 @@ class Folder {
   // Throws Corrupt if it has no such keys.
   [[nodiscard]] Keys keys_of(const Accounts& accounts) const;
   void note_inheritance() const;
+  void begin_history(Disk& disk, std::uint64_t history, std::vector<Lineage> replaced) const;
   void become_home(const std::vector<Lineage>& replaced) const;
   [[nodiscard]] bool noted_behind() const;
   void take_back_archive(std::uint64_t history) const;

@@ -45,10 +45,10 @@ std::optional<StoredLineage> either_copy(const Directory& database) {
   return copies[0] ? copies[0] : copies[1];
 }
 
-void write_copies(const Directory& database, const StoredLineage& stored) {
+void draft_copies(const Directory& database, const StoredLineage& stored) {
   storage::Blocks memory;
   const std::string copy(text_of(storage::seal(memory, stored, lineage_seed)));
-  replace_file(database, lineage_file, copy + copy);
+  write_draft(database, lineage_file, copy + copy);
 }
 
 [[noreturn]] void report_damaged_lineage(const Directory& database) {
@@ -72,6 +72,12 @@ std::optional<Lineage> clusters_lineage(const Directory& database,
   return std::nullopt;
 }
 
+void draft_lineage(const Directory& database, const Lineage& lineage) {
+  auto clusters = clusters_lineage(database, either_copy(database));
+  if (clusters && clusters->generation == lineage.generation) clusters.reset();
+  draft_copies(database, {lineage, std::move(clusters)});
+}
+
 }  // namespace
 
 Lineage lineage_implied_by(Generation generation) {
@@ -87,9 +93,8 @@ Lineage lineage_of(const Directory& database) {
 }
 
 void write_lineage(const Directory& database, const Lineage& lineage) {
-  auto clusters = clusters_lineage(database, either_copy(database));
-  if (clusters && clusters->generation == lineage.generation) clusters.reset();
-  write_copies(database, {lineage, std::move(clusters)});
+  draft_lineage(database, lineage);
+  commit_draft(database, lineage_file);
 }
 
 void check_lineage(const Directory& database) {
@@ -105,7 +110,8 @@ void mend_lineage(const Directory& database) try {
   if (!database.contains(lineage_file)) return;
   const LineageCopies copies = read_copies(database);
   if (copies[0].has_value() == copies[1].has_value()) return;
-  write_copies(database, copies[0] ? *copies[0] : *copies[1]);
+  draft_copies(database, copies[0] ? *copies[0] : *copies[1]);
+  commit_draft(database, lineage_file);
 } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the sound copy will do.
 }
 
@@ -125,6 +131,13 @@ Lineage draw_successor(std::span<const Lineage> known) {
 
 Lineage renew_lineage(const Directory& database, std::string_view origin,
                       std::vector<Lineage> known) {
+  Lineage next = draft_new_lineage(database, origin, std::move(known));
+  commit_draft(database, lineage_file);
+  return next;
+}
+
+Lineage draft_new_lineage(const Directory& database, std::string_view origin,
+                          std::vector<Lineage> known) {
   const auto stored = either_copy(database);
   known.push_back(stored ? stored->newest : lineage_implied_by(numbered_generation(database)));
   if (auto clusters = clusters_lineage(database, stored)) known.push_back(*std::move(clusters));
@@ -137,7 +150,7 @@ Lineage renew_lineage(const Directory& database, std::string_view origin,
     known.push_back(std::move(anchor.evidence.lineage));
   }
   Lineage next = draw_successor(known);
-  write_lineage(database, next);
+  draft_lineage(database, next);
   return next;
 }
 

@@ -28,6 +28,9 @@ void mend_lineage(const Directory& database);
 // A damaged lineage is no obstacle. Throws DiskError.
 Lineage renew_lineage(const Directory& database, std::string_view origin,
                       std::vector<Lineage> known = {});
+// The same, as a draft of `lineage_file`. So a command can be sure of its room, and commit it last.
+Lineage draft_new_lineage(const Directory& database, std::string_view origin,
+                          std::vector<Lineage> known);
 
 // For judge_copy(). A member that does not lead uses the second, with its log's outline.
 [[nodiscard]] CopyState copy_state(const Directory& database, const Store& store);

@@ -14,7 +14,7 @@ std::string title_of(const Grant& grant) {
 }
 
 bool has_grant(const Grants& grants, const Grant& grant) {
-  return std::ranges::binary_search(grants.all, grant);
+  return std::ranges::binary_search(grants.given_to(grant.who), grant);
 }
 
 bool has_member(const Grants& grants, const std::string& group, const std::string& account) {
@@ -24,26 +24,20 @@ bool has_member(const Grants& grants, const std::string& group, const std::strin
 
 // A group that the history had and has dropped goes whole.
 void subtract(Grants& grants, const Grants& had, const Grants& newest) {
-  std::erase_if(grants.all, [&](const Grant& grant) { return has_grant(had, grant); });
-  for (const auto& [group, members] : had.groups) {
+  Grants::Encoded left = grants.encoded();
+  std::erase_if(left.all, [&](const Grant& grant) { return has_grant(had, grant); });
+  grants = Grants::parse(left);
+  for (const auto& [group, members] : had.groups()) {
     grants.apply(newest.group(group) != nullptr ? GrantChange(GroupLeft{group, members})
                                                 : GroupDropped{group});
   }
-}
-
-bool is_within(const Grants& some, const Grants& all) {
-  return std::ranges::includes(all.all, some.all) &&
-         std::ranges::all_of(some.groups, [&](const AccountGroup& group) {
-           const AccountGroup* other = all.group(group.name);
-           return other != nullptr && std::ranges::includes(other->members, group.members);
-         });
 }
 
 }  // namespace
 
 Grants untouched_by(const ArchiveReader& history, const Grants& newest, Grants restored,
                     std::vector<std::string>& doubts) {
-  if (is_within(restored, newest)) return {};  // It then makes no difference.
+  if (Grants trial = restored; keep_ungrants(trial, newest, {}).empty()) return {};
   const auto take = [&](const AccountRecord& record) {
     if (const auto* whole = std::get_if<AccountsReplaced>(&record.change)) {
       subtract(restored, whole->grants, newest);
@@ -61,13 +55,14 @@ std::vector<Ungrant> keep_ungrants(Grants& restored, const Grants& newest,
     return has_grant(newest, grant) || has_grant(untouched, grant);
   };
   std::vector<Ungrant> taken;
-  std::erase_if(restored.all, [&](const Grant& grant) {
+  Grants::Encoded left = restored.encoded();
+  std::erase_if(left.all, [&](const Grant& grant) {
     if (stands(grant)) return false;
     taken.push_back({fmt::format("{} lost {}", grant.who, title_of(grant))});
     if (!stands({grant.who, grant.resource, Right::write})) taken.back().change = GrantTaken{grant};
     return true;
   });
-  for (AccountGroup& group : restored.groups) {
+  for (AccountGroup& group : left.groups) {
     std::erase_if(group.members, [&](const std::string& account) {
       if (has_member(newest, group.name, account) || has_member(untouched, group.name, account)) {
         return false;
@@ -77,22 +72,23 @@ std::vector<Ungrant> keep_ungrants(Grants& restored, const Grants& newest,
       return true;
     });
   }
-  std::erase_if(restored.groups, [&](const AccountGroup& group) {
+  std::erase_if(left.groups, [&](const AccountGroup& group) {
     if (newest.group(group.name) != nullptr || untouched.group(group.name) != nullptr) return false;
     taken.push_back(
         {fmt::format("the group {} was dropped", group.name), GroupDropped{group.name}});
     return true;
   });
+  restored = Grants::parse(left);
   return taken;
 }
 
 std::vector<std::string> later_grants(const Accounts& restored, const Accounts& newest) {
   std::vector<std::string> lines;
-  for (const Grant& grant : newest.grants.all) {
+  for (const Grant& grant : newest.grants.all()) {
     if (has_grant(restored.grants, grant)) continue;
     lines.push_back(fmt::format("{} was granted {}", grant.who, title_of(grant)));
   }
-  for (const auto& [group, members] : newest.grants.groups) {
+  for (const auto& [group, members] : newest.grants.groups()) {
     for (const std::string& account : members) {
       if (has_member(restored.grants, group, account)) continue;
       lines.push_back(fmt::format("{} joined the group {}", account, group));

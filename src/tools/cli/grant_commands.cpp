@@ -32,7 +32,7 @@ Grant resolve(const ClientPointer& client, const NamedGrant& named, const Grants
   for (const auto& [resource, name] : present_names(client)) {
     if (resource.kind == kind && name == wanted) return {named.who, resource, right};
   }
-  for (const Grant& grant : held.all) {
+  for (const Grant& grant : held.all()) {
     if (grant.resource.kind == kind && stand_in_for(grant.resource) == wanted) {
       return {named.who, grant.resource, right};
     }
@@ -61,7 +61,7 @@ void change(client::Client& client, GrantChange wanted, std::string_view if_unch
 }
 
 std::vector<Grant> held_by(const Grants& grants, const std::optional<std::string>& who) {
-  return who ? grants.held_by(*who) : grants.all;
+  return who ? grants.held_by(*who) : grants.all();
 }
 
 }  // namespace
@@ -128,7 +128,7 @@ void drop_group(const Target& target, const std::string& group) {
 
 void list_groups(const Target& target, bool json) {
   Json list = Json::array();
-  for (const auto& [name, members] : open_client(target, "strake group")->grants().groups) {
+  for (const auto& [name, members] : open_client(target, "strake group")->grants().groups()) {
     if (json) {
       list.push_back({{"group", name}, {"accounts", members}});
     } else {

@@ -1,5 +1,7 @@
 #include "cli/owner_survey.hpp"
 
+#include <map>
+
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 #include <strake/errors.hpp>
@@ -35,32 +37,49 @@ class Survey {
       if (wanted && extent.pages > 0) runs.push_back({first, extent.pages});
       first += extent_pages;
     }
+    const auto is_node = [&](PageId page) {
+      return state.extents.at(extent_of(page)).file == tree_file;
+    };
+    if (!lacks_chunks) std::erase_if(damaged_, [&](const auto& it) { return !is_node(it.first); });
     client::PageScan scan(view, runs, seen_through_);
     while (const auto step = scan.next()) {
       if (!step->changed) continue;
-      if (!step->page.whole()) damaged_ = step->id;
+      damaged_.erase(step->id);
+      if (!step->page.whole()) note_damage(step->id, step->id);
       const Page page = Remnant::known_part(step->page);
-      state.extents[extent_of(step->id)].file == tree_file ? note_node(step->id, page)
-                                                           : note_stubs(view, step->id, page);
+      is_node(step->id) ? note_node(step->id, page) : note_stubs(view, step->id, page);
     }
     seen_through_ = state.commit;
   }
 
-  // By ascending page. A damaged page may refer to any that was not found, so those stay unknown.
+  // By ascending page. A damaged page of the last state may refer to any that was not found, so
+  // those stay unknown. A revision may stay damaged for good, and must not bar every grant.
   [[nodiscard]] std::vector<OwnerOrder> finish() {
+    bool found_all = true;
     for (auto& [page, owner] : owners_) {
       if (const auto root = root_above(page)) owner = {Owner::Kind::tree, *root};
-      if (!owner.is_known() && !damaged_) owner = {Owner::Kind::nobody, 0};
+      found_all &= owner.is_known();
+      if (!owner.is_known() && damaged_.empty()) owner = {Owner::Kind::nobody, 0};
     }
-    if (std::erase_if(owners_, [](OwnerOrder it) { return !it.owner.is_known(); }) == 0) {
-      damaged_.reset();
+    if (found_all) {
+      damaged_.clear();
+      met_damage_ = false;
     }
+    std::erase_if(owners_, [](OwnerOrder it) { return !it.owner.is_known(); });
     return std::move(owners_);
   }
-  // After that: a page that may have hidden an owner.
-  [[nodiscard]] std::optional<PageId> damaged() const { return damaged_; }
+  // After that: whether damage may have hidden an owner, and a page of the last state that may.
+  [[nodiscard]] bool met_damage() const { return met_damage_; }
+  [[nodiscard]] std::optional<PageId> damaged() const {
+    return damaged_.empty() ? std::nullopt : std::optional(damaged_.begin()->second);
+  }
 
  private:
+  void note_damage(PageId scanned, PageId damaged) {
+    damaged_[scanned] = damaged;
+    met_damage_ = true;
+  }
+
   void note_node(PageId id, const Page& page) try {
     if (id == check_out_page) return;
     if (const PageId donor = tree::donor_in(page.find(tree::header_serial)); donor != 0) {
@@ -83,7 +102,7 @@ class Survey {
         const ObjectId stub = object_id(id, object.serial);
         for (const PageId list : api::Chunks::directory_in(object.bytes)) {
           note_owner(list, {Owner::Kind::list, stub});
-          if (!view.read_page(list).whole()) damaged_ = list;
+          if (!view.read_page(list).whole()) note_damage(id, list);
         }
         const api::Chunks chunks(view, object.bytes);
         for (const PageId chunk : chunks.pages()) note_owner(chunk, {Owner::Kind::chunk, stub});
@@ -116,7 +135,8 @@ class Survey {
   HashMap<PageId, PageId> parents_;
   HashMap<PageId, PageId> donated_to_;
   std::optional<CommitNumber> seen_through_;
-  std::optional<PageId> damaged_;
+  std::map<PageId, PageId> damaged_;  // In the last state, by the page that is it or leads to it.
+  bool met_damage_ = false;
 };
 
 void look_at_revision(client::Client& client, const Revision& revision, Survey& survey) try {
@@ -169,6 +189,11 @@ void find_owners(const std::shared_ptr<client::Client>& client, std::span<const 
         "page {} is damaged, so some indexes or large objects cannot be traced to their owners. "
         "Deal with what `strake lost` lists, and run this again",
         *page));
+  }
+  if (survey.met_damage()) {
+    fmt::print(stderr,
+               "strake: a revision is damaged, so limited accounts may be denied parts of it. If "
+               "it reads again, run `strake ls --survey`\n");
   }
 }
 

@@ -25,6 +25,11 @@ Failure failure_for(Admission admission) {
   return overloaded();
 }
 
+Failure LogLine::refuse(Admission admission) {
+  has_refused_for_room_ |= admission == Admission::disk_full;
+  return failure_for(admission);
+}
+
 bool LogLine::refuses(std::size_t leading_bytes, Time now) const {
   if (small_.empty() && large_.empty()) return false;
   const Line& line = store_.is_large(leading_bytes) ? large_ : small_;
@@ -80,7 +85,7 @@ void LogLine::advance_records(Time now) {
     if (admission == Admission::granted) {
       log();
     } else if (admission != Admission::later || now - since > settings_.longest_throttle) {
-      sessions_.reply(requester, failure_for(admission));
+      sessions_.reply(requester, refuse(admission));
     } else {
       return;
     }

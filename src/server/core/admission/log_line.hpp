@@ -51,6 +51,10 @@ class LogLine {
   }
   void on_end(Transaction& transaction) { leave(transaction); }
 
+  // What to tell a client whose commit or record the store has refused.
+  [[nodiscard]] Failure refuse(Admission admission);
+  [[nodiscard]] bool has_refused_for_room() const { return has_refused_for_room_; }
+
   [[nodiscard]] bool empty() const { return small_.empty() && large_.empty() && records_.empty(); }
   [[nodiscard]] Time next_timer() const { return empty() ? never : next_try_; }
   [[nodiscard]] LineFigures figures() const;
@@ -73,6 +77,7 @@ class LogLine {
 
   const Settings& settings_;
   Store& store_;
+  bool has_refused_for_room_ = false;
   Sessions& sessions_;
   Line small_;
   Line large_;

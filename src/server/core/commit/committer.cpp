@@ -250,7 +250,7 @@ bool Committer::enter_log(Transaction& transaction, Time now) {
     if (*admission == Admission::page_too_large) {
       failure = failure_for_full_page(transaction.parts, store_, space_);
     } else if (*admission != Admission::granted) {
-      failure = failure_for(*admission);
+      failure = admission_.log.refuse(*admission);
     }
   } else {
     failure = std::get<Failure>(ruling);

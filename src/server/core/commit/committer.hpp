@@ -76,16 +76,21 @@ class Committer {
   void on_forced(Forced forced, Time now);
   void on_timer(Time now);
   [[nodiscard]] Time next_timer() const {
-    return std::min(aside_.next_timer(), revisions_.next_look(commits_ > 0));
+    return std::min(aside_.next_timer(), revisions_.next_look(has_writers()));
   }
   [[nodiscard]] std::optional<Revision> take_expired_revision(Time now) {
-    return now >= revisions_.next_look(commits_ > 0) ? revisions_.take_expired(now) : std::nullopt;
+    return now >= revisions_.next_look(has_writers()) ? revisions_.take_expired(now) : std::nullopt;
   }
   [[nodiscard]] std::uint64_t commits() const { return commits_; }
   [[nodiscard]] const CommitTimes& times() const { return times_; }
   [[nodiscard]] std::optional<std::string> take_slow_commit() { return times_.take_line(); }
 
  private:
+  // A full disk may let no client commit until a revision has expired.
+  [[nodiscard]] bool has_writers() const {
+    return commits_ > 0 || admission_.log.has_refused_for_room();
+  }
+
   struct Part {
     LogPosition position;
     Transaction* transaction;

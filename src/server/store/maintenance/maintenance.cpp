@@ -528,6 +528,8 @@ Progress Maintenance::checkpoint(bool eager) {
   checkpointed_ = now;
   copy_check_outs();
   contents_.trail.save();  // If the disk is too full for that, commits matter more.
+  contents_.ledger.accounts().forget_before(checkpoints_.root().replay.resume.address,
+                                            contents_.snapshots->oldest_from(0).value_or(0));
   const auto write = [&] { return checkpoints_.write(replay, log_, options_.receipts_per_file); };
   bool written = write();
   while (!written && frees_space && space_.state_unreserved() && lend_log_to(state_folder))

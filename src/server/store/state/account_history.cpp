@@ -9,49 +9,69 @@ std::uint64_t growth_of(const AccountRecord& record) {
   return revokes ? sizeof(std::uint64_t) : encoded_size(record);  // The digest of its salt.
 }
 
+void apply_to(std::optional<Accounts>& accounts, const AccountRecord& record) {
+  apply_record(accounts ? *accounts : accounts.emplace(), record);
+}
+
 }  // namespace
 
 void AccountHistory::restore(const AccountRecord& record) {
-  if (!restored_) restored_.emplace();
-  apply_record(*restored_, record);
+  const MutexLock lock(records_mutex_);
+  apply_to(oldest_, record);
+  apply_to(newest_, record);
   bytes_ += growth_of(record);
 }
 
 void AccountHistory::add(const Group& group) {
-  const MutexLock lock(mutex_);
-  if (!free_log_) free_log_ = {group.begin.address};
-  free_log_->end = group.end;
+  bool has_any = false;
   for (const LogRecord& any : group.records) {
     const auto* record = std::get_if<SharedAccountRecord>(&any);
     if (record == nullptr) continue;
+    const MutexLock lock(records_mutex_);
     entries_.push_back({group.begin.address, *record});
+    apply_to(newest_, **record);
     bytes_ += growth_of(**record);
-    free_log_->begin = group.end.address;
+    has_any = true;
+  }
+  const MutexLock lock(mutex_);
+  if (!free_log_) free_log_ = {group.begin.address};
+  free_log_->end = group.end;
+  if (has_any) free_log_->begin = group.end.address;
+}
+
+void AccountHistory::forget_before(std::uint64_t address, CommitNumber commit) {
+  for (;;) {
+    const MutexLock lock(records_mutex_);
+    if (count_before(address) == 0 || count_through(commit) == 0) return;
+    apply_to(oldest_, *entries_.front().record);
+    entries_.pop_front();
   }
 }
 
-template <class Wanted>
-std::optional<Accounts> AccountHistory::fold(Wanted wanted) const {
-  MutexLock lock(mutex_);
-  const std::vector<Entry> entries = entries_;
-  lock.unlock();  // Commits would wait for it.
-  std::optional<Accounts> accounts = restored_;
-  for (const Entry& entry : entries) {
-    if (!wanted(entry, accounts.has_value())) break;
-    if (!accounts) accounts.emplace();
-    apply_record(*accounts, *entry.record);
-  }
+std::size_t AccountHistory::count_before(std::uint64_t address) const {
+  return std::ranges::lower_bound(entries_, address, {}, &Entry::address) - entries_.begin();
+}
+
+std::size_t AccountHistory::count_through(CommitNumber commit) const {
+  const auto after = [](const Entry& entry) { return (*entry.record).after; };
+  return std::ranges::upper_bound(entries_, commit, {}, after) - entries_.begin();
+}
+
+std::optional<Accounts> AccountHistory::fold(std::size_t count) const {
+  if (count >= entries_.size()) return newest_;
+  std::optional<Accounts> accounts = oldest_;
+  for (std::size_t i = 0; i < count; ++i) apply_to(accounts, *entries_[i].record);
   return accounts;
 }
 
 std::optional<Accounts> AccountHistory::at(CommitNumber commit) const {
-  return fold([&](const Entry& entry, bool has_any) {
-    return !has_any || (*entry.record).after <= commit;
-  });
+  const MutexLock lock(records_mutex_);
+  return fold(std::max<std::size_t>(count_through(commit), oldest_ ? 0 : 1));
 }
 
 std::optional<Accounts> AccountHistory::before(std::uint64_t address) const {
-  return fold([&](const Entry& entry, bool /*has_any*/) { return entry.address < address; });
+  const MutexLock lock(records_mutex_);
+  return fold(count_before(address));
 }
 
 AccountFreeLog AccountHistory::free_log() const {
@@ -62,10 +82,9 @@ AccountFreeLog AccountHistory::free_log() const {
 std::vector<SharedAccountRecord> AccountHistory::between(std::uint64_t begin,
                                                          std::uint64_t end) const {
   std::vector<SharedAccountRecord> records;
-  const MutexLock lock(mutex_);
-  for (auto entry = std::ranges::lower_bound(entries_, begin, {}, &Entry::address);
-       entry != entries_.end() && entry->address < end; ++entry) {
-    records.push_back(entry->record);
+  const MutexLock lock(records_mutex_);
+  for (std::size_t i = count_before(begin), last = count_before(end); i < last; ++i) {
+    records.push_back(entries_[i].record);
   }
   return records;
 }
@@ -75,7 +94,7 @@ std::vector<SharedAccountRecord> AccountHistory::whole_before(std::uint64_t addr
   if (!accounts) return {};
   const SharedAccountRecord whole(as_record(*accounts));
   std::uint64_t bytes = growth_of(*whole);
-  const MutexLock lock(mutex_);
+  const MutexLock lock(records_mutex_);
   for (const Entry& entry : entries_)
     bytes += entry.address < address ? 0 : growth_of(*entry.record);
   bytes_ = bytes;

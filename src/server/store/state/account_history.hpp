@@ -1,5 +1,6 @@
 #pragma once
 #include <atomic>
+#include <deque>
 
 #include "base/mutex.hpp"
 #include "store/log/records.hpp"
@@ -12,14 +13,17 @@ struct AccountFreeLog {
   LogPoint end;
 };
 
-// The accounts as the checkpoint had them at the start, and each record since. Unlike the rest of a
-// checkpoint they are exactly those of its replay point, so that a follower of the log can begin
-// there. A database of an older format has none until they are imported. Thread-safe.
+// The newest accounts, and enough of their records to give those of any live snapshot, or of any
+// point of the log that is still needed. Unlike the rest of a checkpoint they are exactly those of
+// its replay point, so that a follower of the log can begin there. A database of an older format
+// has none until they are imported. Thread-safe.
 class AccountHistory {
  public:
   void restore(const AccountRecord& record);
   // Takes each forced group in turn.
   void add(const Group& group);
+  // Nothing will be asked about the log before that address, or a state before that commit.
+  void forget_before(std::uint64_t address, CommitNumber commit);
 
   // With all records that precede the commit after `commit`, but at least with the first.
   [[nodiscard]] std::optional<Accounts> at(CommitNumber commit) const;
@@ -39,13 +43,19 @@ class AccountHistory {
     SharedAccountRecord record;
   };
 
-  // Applies entries for as long as `wanted(entry, has_any)`.
-  template <class Wanted>
-  [[nodiscard]] std::optional<Accounts> fold(Wanted wanted) const;
+  // With the first `count` entries.
+  [[nodiscard]] std::optional<Accounts> fold(std::size_t count) const
+      STRAKE_REQUIRES(records_mutex_);
+  [[nodiscard]] std::size_t count_before(std::uint64_t address) const
+      STRAKE_REQUIRES(records_mutex_);
+  [[nodiscard]] std::size_t count_through(CommitNumber commit) const
+      STRAKE_REQUIRES(records_mutex_);
 
-  std::optional<Accounts> restored_;  // Fixed once the checkpoint is loaded.
+  mutable Mutex records_mutex_;  // A group with no record of accounts does not wait for it.
+  std::optional<Accounts> oldest_ STRAKE_GUARDED_BY(records_mutex_);  // Before the entries.
+  std::deque<Entry> entries_ STRAKE_GUARDED_BY(records_mutex_);
+  std::optional<Accounts> newest_ STRAKE_GUARDED_BY(records_mutex_);
   mutable Mutex mutex_;
-  std::vector<Entry> entries_ STRAKE_GUARDED_BY(mutex_);
   std::optional<AccountFreeLog> free_log_ STRAKE_GUARDED_BY(mutex_);
   std::atomic<std::uint64_t> bytes_ = 0;
 };
