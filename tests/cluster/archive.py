@@ -112,7 +112,7 @@ def test_a_commit_that_no_standby_got_is_not_archived():
     assert restored("part") == "first"
 
 
-def test_a_restore_says_that_it_has_a_commit_that_no_standby_got():
+def test_a_restore_lacks_a_commit_that_no_standby_got():
     cluster = archived_cluster()
     _, second, third = cluster.roles()
     unanswered = (strake.OutcomeUnknown, strake.Unavailable, strake.Conflict)
@@ -126,8 +126,7 @@ def test_a_restore_says_that_it_has_a_commit_that_no_standby_got():
             tx.commit()
         for machine in cluster.machines:
             machine.kill()
-    said = cli("restore", "backup", "trial", "--archive", "share/archive").stderr
-    assert restored("part") == "first" or "may never have been acknowledged" in said, said
+    assert restored("part") == "first"
 
 
 def test_the_archive_has_each_commit_by_the_time_that_it_is_confirmed():

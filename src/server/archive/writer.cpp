@@ -251,6 +251,8 @@ bool ArchiveWriter::resume_or_its_copy(CommitNumber after) {
 SpareFrames ArchiveWriter::mend_from_tail(CommitNumber after) {
   if (after != end_.file_after) return {};
   SpareFrames tail = read_tail(folder_, end_);
+  // A backup may be about to pass this file, and the next takes the tail over.
+  for (int again = 0; again < 2 && tail.unread; ++again) tail = read_tail(folder_, end_);
   if (!tail.bytes.empty()) {
     tail.bytes.resize(end_of_own_commits(tail) - tail.offset);
     const PrivateFile file(folder_, archive_file_name(after), O_WRONLY);

@@ -33,9 +33,14 @@ void SlotFile::replace_if_unreadable(const Directory& folder, const std::string&
   if (!folder.contains(name)) return;
   const PrivateFile file(folder, name, O_RDWR);
   lock(file);
-  bool unreadable = false;
-  const auto slot = newest_slot(file, &unreadable);
-  if (unreadable) replace(folder, name, slot ? slot->value : initial);
+  std::optional<Slot> best;
+  for (int reading = 0; reading < 3; ++reading) {  // An error that passes must cost nothing.
+    bool unreadable = false;
+    auto slot = newest_slot(file, &unreadable);
+    if (!unreadable) return;
+    if (slot && (!best || slot->sequence > best->sequence)) best = std::move(slot);
+  }
+  replace(folder, name, best ? best->value : initial);
 }
 
 void SlotFile::lock(const PrivateFile& file) {

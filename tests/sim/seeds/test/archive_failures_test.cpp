@@ -117,6 +117,39 @@ TEST(ArchiveFailures, ABackupGetsPastAFileThatCanNeverBeWrittenAndLosesNoneOfIt)
   EXPECT_EQ(archive.restorable(), 2);
 }
 
+// Says how many reads there were.
+int back_up_after_a_power_cut(int first_failure, int second_failure) {
+  FailingArchive archive(first_failure * 100 + second_failure);
+  archive.open();
+  archive.writer->append({});
+  archive.writer->use_tail(64 * block_size);
+  archive.writer->append(test::excerpt_after(0, 50'000));
+  archive.writer.reset();
+  archive.frail.cut_power();
+  int reads = 0;
+  archive.frail.before_read = [&] {
+    ++reads;
+    return reads == first_failure || reads == second_failure;
+  };
+  while (!archive.writer) try {
+      archive.open(/*for_backup=*/true);
+    } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the archiver tries again too.
+    }
+  archive.frail.before_read = nullptr;
+  EXPECT_TRUE(archive.writer->begin_afresh({1}));
+  EXPECT_NO_THROW(EXPECT_EQ(archive.restorable(), 1));
+  return reads;
+}
+
+TEST(ArchiveFailures, NoTwoFailedReadsMakeABackupGiveUpWhatOnlyTheTailHas) {
+  for (int first = 1, second = 2; !HasFailure(); ++second) {
+    SCOPED_TRACE(testing::Message() << "reads " << first << " and " << second);
+    const int reads = back_up_after_a_power_cut(first, second);
+    if (reads < first) return;
+    if (reads < second) second = ++first;
+  }
+}
+
 TEST(ArchiveFailures, APowerCutThatTearsTheHeadersOfPassedFilesIsNoDamage) {
   for (std::uint64_t seed = 0; seed < 120; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
