@@ -27,6 +27,7 @@ void add_pages_told_of(const protocol::Pages& reply, std::vector<PageId>& pages)
 
 std::vector<PageId> pages_told_of(const protocol::ServerMessage& message) {
   std::vector<PageId> pages;
+  pages.reserve(message.notices.changes.size());
   for (const protocol::Change& change : message.notices.changes) pages.push_back(change.page);
   for (const protocol::PageObjects& recall : message.notices.recalled) pages.push_back(recall.page);
   for (const protocol::Touch& touch : message.notices.touches)

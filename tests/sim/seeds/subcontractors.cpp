@@ -119,8 +119,8 @@ class Subcontractors::Hand {
     std::vector<Fixture> some{steps_.any_fixture()};
     for (auto next = dice_.below(all.size()), left = dice_.between(1, 3); left > 0; --left)
       some.push_back(all[next++ % all.size()]);
-    std::vector<ObjectId> ids;
-    for (const Fixture& fixture : some) ids.push_back(fixture.id);
+    std::vector<ObjectId> ids(some.size());
+    std::ranges::transform(some, ids.begin(), &Fixture::id);
     const bool asks_early = dice_.percent(50);
     if (asks_early) ask_for(some.back());
     if (dice_.percent(60)) txn.prefetch(ids);
