@@ -14,9 +14,10 @@ None was timed. They differ in what they refuse.
 |---|---|
 | Refuse if the page's version is later than the claim's | Sound, and needs no trail. But a neighbour's edit refuses the save, and so does one's own. Kept as the first test, and as the answer where the trail has none |
 | The server's record of which objects changed, as for refreshing a copy | It is lost at each fold and restart, which is when claims are lost |
-| Read the trail forwards from the claim | One request for all objects, but an hour at the peak load is about 8 GB |
+| Read the trail forwards from the claim | One request for all objects, but an hour at the peak load is about 8 GB. At first it was left out, which was [a mistake](bugs/WG1-save-under-a-lost-claim-was-slow.md) |
 | A new request | Libraries would refuse every such save at a server of 0.5.0 |
-| **The page's version, and then the object's history, backwards** | Chosen. Both requests are in 0.5.0, and the second uses the trail's index |
+| Each object's history, backwards | It uses the trail's index. Alone, it took 13 s for 999 objects at 50 ms |
+| **The page's version, then forwards for a while, then backwards** | Chosen. It reads forwards for as many round trips as the histories would take. All these requests are in 0.5.0 |
 
 ## The rule
 
@@ -29,4 +30,4 @@ The digests, the sightings and the rule that a claimed page takes no redo are go
 
 - A write of the same bytes is now a change.
 - After a restore every object counts as changed, and not only the large ones. The commits that it discarded may be in the draft, and no trail has them.
-- One round trip for each save under a lost claim, unless nothing has committed since. Each object on a changed page adds a search, four at a time.
+- One round trip for each save under a lost claim, unless nothing has committed since. A changed page adds another. Past 8 MiB of trail since the claim, it is at most two for each 16 objects on such pages. A rerun keeps what was learned.

@@ -264,6 +264,59 @@ TEST_F(LostClaim, WithNoTrailToAskAChangeToThePageStopsASaveUntilItIsMerged) {
   a.write({p}, "merged");
 }
 
+TEST_F(LostClaim, OfManyObjectsIsCheckedInAFewRoundTrips) {
+  std::vector<ObjectId> parts(1000);
+  std::vector<ObjectId> neighbours(parts.size());
+  a.db.update([&](Transaction& txn) {
+    for (std::size_t i = 0; i < parts.size(); ++i) {
+      parts[i] = txn.create(file, bytes_of("part"));
+      neighbours[i] = txn.create(file, bytes_of("neighbour"));
+    }
+  });
+  const auto write_all = [](Actor& actor, const std::vector<ObjectId>& ids) {
+    actor.db.update([&](Transaction& txn) {
+      txn.prefetch(ids);
+      for (const ObjectId id : ids) set(txn, id, "edited");
+    });
+  };
+  const Claim claim = a.db.claim(parts);
+  restart_server();
+  write_all(b, neighbours);
+  const std::uint64_t before = a.db.counters().round_trips;
+  write_all(a, parts);
+  EXPECT_LE(a.db.counters().round_trips - before, 6);
+  b.write({parts[700]}, "edited");
+  EXPECT_THAT([&] { write_all(a, parts); },
+              testing::Throws<ClaimLost>(testing::Property(&ClaimLost::object, parts[700])));
+}
+
+TEST_F(LostClaim, NeitherAnEarlierGapNorALongTrailHidesWhoseObjectChanged) {
+  for (int i = 0; i < 300; ++i) c.write({r}, std::string(1500, 'r'));
+  restart_server();
+  for (const std::string& name : server.disk().list("pages")) {
+    if (name.find("trail-") == std::string::npos) continue;
+    std::ranges::fill(server.disk().contents("pages/" + name.substr(name.find("trail-"))),
+                      std::byte{1});
+  }
+  c.write({r}, "kept");
+  ASSERT_THROW(std::ignore = c.db.history(p), TrailGap);
+  for (const int commits : {0, 2000}) {  // One request does not read through so many.
+    const Claim claim = a.db.claim(std::array{p, q});
+    restart_server();
+    for (int i = 0; i < commits; ++i) {
+      c.db.update([&](Transaction& txn) { txn.bind(std::to_string(i), r); },
+                  {.label = std::string(200, 'l')});
+    }
+    b.write({p2, q}, "0");
+    Transaction checked = a.db.begin();
+    set(checked, p, "draft");
+    set(checked, q, "draft");
+    EXPECT_THAT([&] { checked.commit(); },
+                testing::ThrowsMessage<ClaimLost>(testing::HasSubstr(
+                    fmt::format("{} was lost, and someone else has", fmt::underlying(q)))));
+  }
+}
+
 TEST_F(LostClaim, AskingAboutOneOrReleasingItVisitsNoOther) {
   const auto ids = a.db.update([&](Transaction& txn) {
     std::vector<ObjectId> made(300);

@@ -286,14 +286,18 @@ CommitNumber ClaimedObjects::held_from(ObjectId id, const IsHeld& is_held) const
   return first;
 }
 
-bool ClaimedObjects::admit(const Entry& entry, State changed, CommitNumber through,
-                           const Save& save) {
+void ClaimedObjects::note_unchanged(const Entry& entry, State through) noexcept {
+  std::optional<State>& expected = find_in(known_, entry)->expected;
+  if (expected && expected->restores == through.restores && through.commit != unbounded) {
+    expected = std::max(*expected, through);
+  }
+}
+
+bool ClaimedObjects::admit(const Entry& entry, State changed, const Save& save) {
   Known& known = known_.at(entry);
   if (known.expected && changed > *known.expected) {
     known.change = changed;
     if (!has_heir(entry, save.began)) return false;
-  } else if (known.expected) {
-    known.expected->commit = std::max(known.expected->commit, through);  // So as to ask only once.
   }
   if (!known.change || known.owner.has_merged(*known.change)) return true;
   const auto saver = std::ranges::find(known.others, save.thread, &Reader::thread);

@@ -83,10 +83,11 @@ class ClaimedObjects {
   // read, or was read before a restore, is `unbounded`: no commit can alter the verdict on it.
   [[nodiscard]] CommitNumber unchanged_through(const Entry& entry, std::uint64_t restores) const;
   [[nodiscard]] CommitNumber held_from(ObjectId id, const IsHeld& is_held) const;
-  // Whether one of those lets that commit replace the object. No commit after `changed` and up to
-  // `through` has changed it.
-  [[nodiscard]] bool admit(const Entry& entry, State changed, CommitNumber through,
-                           const Save& save);
+  // Nobody else has changed it since, up to that state.
+  void note_unchanged(const Entry& entry, State through) noexcept;
+  // Whether one of those lets that commit replace the object, which has not changed after
+  // `changed`.
+  [[nodiscard]] bool admit(const Entry& entry, State changed, const Save& save);
 
  private:
   static constexpr Moment not_yet = ~Moment{0};

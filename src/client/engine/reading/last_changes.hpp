@@ -15,7 +15,8 @@ struct LastChange {
 };
 
 // Answers each by the version of the object's page and, where that is too new, by the trail. The
-// transaction has read the objects, and `through` is lowered to the state in which it has.
+// objects ascend, and the transaction has read them. `through` is lowered to the state in which it
+// has. `since` is raised past what is found to have no change, even if it then throws.
 void find_last_changes(Participant& participant, Reader& reader, std::span<LastChange> wanted);
 
 }  // namespace strake::client

@@ -45,6 +45,7 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
   lock.lock();
   participant_.raise_failure();
 
+  std::ranges::sort(entries);
   const std::uint64_t restores = client_.counters_.restores;
   std::vector<LastChange> changes;
   for (const ClaimedObjects::Entry& entry : entries) {
@@ -54,9 +55,22 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
     }
     changes.back().since = std::min(changes.back().since, since);
   }
+  const auto keep_progress = [&]() STRAKE_REQUIRES(client_mutex) {  // For a rerun.
+    for (auto change = changes.begin(); const ClaimedObjects::Entry& entry : entries) {
+      if (change->object != entry.first) ++change;
+      claimed.note_unchanged(entry, {restores, change->since});
+    }
+  };
   lock.unlock();
-  find_last_changes(participant_, reader_, changes);
+  try {
+    find_last_changes(participant_, reader_, changes);
+  } catch (const Error&) {
+    lock.lock();
+    keep_progress();
+    throw;
+  }
   lock.lock();
+  keep_progress();
   participant_.raise_failure();
 
   auto entry = entries.begin();
@@ -64,7 +78,7 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
     std::vector<protocol::Key> refusing;
     for (; entry != entries.end() && entry->first == change.object; ++entry) {
       const ClaimedObjects::Save save{began, client_.link_->thread()};
-      if (!claimed.admit(*entry, {restores, change.commit}, change.through, save)) {
+      if (!claimed.admit(*entry, {restores, change.commit}, save)) {
         refusing.push_back(entry->second);
       }
     }

@@ -1,0 +1,13 @@
+# A large save under a lost claim was slow, and an old gap refused one
+
+**Found by** an independent test of [VK1's fix](VK1-lost-claim-overwrote-an-undo-read-elsewhere.md), by a model, as WG1 and WG2. That fix caused both. Neither was released.
+
+**How it showed.** A save of 999 untouched parts at 50 ms took 13 s, and never committed if it also read a busy object. A gap in the trail from long before the claim made a neighbour's edit refuse a save.
+
+**Cause.** It asked for each object's history, four at a time, and a rerun began again. A history has no lower bound, so it ran into the gap.
+
+**Fix.** It first reads the trail forwards from the claim, for all objects at once. That also shows that a gap which a history meets is an older one. What it learns is kept even if the transaction fails.
+
+**Tests.** `LostClaim.OfManyObjectsIsCheckedInAFewRoundTrips` and `LostClaim.NeitherAnEarlierGapNorALongTrailHidesWhoseObjectChanged`. Both fail without the forward reading.
+
+**Cost.** On a long trail, up to twice the round trips of the histories alone.
