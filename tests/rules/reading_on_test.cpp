@@ -1,5 +1,6 @@
 // Views of revisions that outlast their sessions, and scans that are stepped again after an error.
 #include "api/attempt.hpp"
+#include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 #include "sim/scrubbing.hpp"
 
@@ -86,6 +87,16 @@ TEST_F(ReadingOn, SoDoesTheLossOfAResult) {
   pass(1s);
   EXPECT_THROW(std::ignore = scan.next(), Unavailable);
   EXPECT_THROW(std::ignore = get(view, q), Unavailable);
+}
+
+TEST_F(ReadingOn, AViewDoesNotOutlastASessionThatAnAdministratorEnds) {
+  View view = b.db.begin_view(a.db.create_revision("B"));
+  const std::uint64_t session = b.db.new_transaction_id().session;
+  RawClient administrator(world, "administrator");
+  ASSERT_TRUE(std::holds_alternative<protocol::Done>(administrator.ask(protocol::End{session})));
+  pass(1s);
+  EXPECT_THAT([&] { get(view, p); }, testing::ThrowsMessage<SnapshotExpired>(
+                                         testing::HasSubstr("an administrator ended the session")));
 }
 
 TEST_F(ReadingOn, AReadOnALinkThatKeepsBreakingEndsAtItsTimeout) {

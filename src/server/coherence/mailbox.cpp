@@ -284,6 +284,12 @@ bool Mailbox::close_view(Key key) {
   return views_.erase(key) > 0;
 }
 
+void Mailbox::end_views_of_revisions(const protocol::Failure& why) {
+  for (const auto& [key, view] : views()) {
+    if (view.of_revision) post(protocol::Loss{key, why});
+  }
+}
+
 std::optional<Snapshot> Mailbox::hold_for_backup(Key key) {
   const Latched latched(latch_);
   View* view = find_in(views_, key);

@@ -154,6 +154,8 @@ class Mailbox {
   void let_resume(Key view);
   // Says whether it was open.
   bool close_view(Key key);
+  // Call before the session is ended on purpose. They would otherwise read on in the next.
+  void end_views_of_revisions(const protocol::Failure& why);
   // Makes the view a backup's: see Snapshot::for_backup(). Nothing if it is not open.
   [[nodiscard]] std::optional<Snapshot> hold_for_backup(Key key);
   [[nodiscard]] std::optional<View> find_view(Key key) const;

@@ -57,7 +57,9 @@ void answer(const Exchange& exchange, protocol::End end) {
         *end.snapshot, {Cause::snapshot_expired, "an administrator ended the view's snapshot"}});
     core.sessions.wake(*target);
   } else {
-    core.dismissal = {target, "an administrator ended the session"};
+    const char* const why = "an administrator ended the session";
+    target->mailbox().end_views_of_revisions({Cause::snapshot_expired, why});
+    core.dismissal = {target, why};
   }
   exchange.reply(protocol::Done{});
 }

@@ -36,13 +36,6 @@ void overrule_denied_updates(Transactions& transactions, const Session& session,
   }
 }
 
-// They would otherwise read on in the next session.
-void end_views_of_revisions(Mailbox& mailbox) {
-  for (const auto& [key, view] : mailbox.views()) {
-    if (view.of_revision) mailbox.post(protocol::Loss{key, outlived_its_rights()});
-  }
-}
-
 // Says whether the account's sessions may go on.
 bool renew_rights(Parts& core, const AccountRecord& record, const std::string& account,
                   std::span<Session* const> sessions, Time now) {
@@ -54,7 +47,8 @@ bool renew_rights(Parts& core, const AccountRecord& record, const std::string& a
     return !session->rights || rights->include(*session->rights);
   };
   if (!only_gives && !std::ranges::all_of(sessions, keeps_all)) {
-    for (const Session* session : sessions) end_views_of_revisions(session->mailbox());
+    for (const Session* session : sessions)
+      session->mailbox().end_views_of_revisions(outlived_its_rights());
     return false;
   }
   for (Session* session : sessions) {
