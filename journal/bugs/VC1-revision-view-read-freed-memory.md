@@ -11,4 +11,7 @@ connection's usual transaction, and a view that rejoins is attached again. `rese
 
 **Test.** `ReadingOn.AViewKeepsThePageThatItReadLastThroughARestart`, which crashed without the fix. At first it passed by luck, since nobody had reused the memory. It now has freed memory overwritten.
 
+**Why the simulator missed it.** Its views of revisions were short. One seed in five now has a *surveyor*, which keeps them through faults. With the resizing put back,
+35 of the first 200 such seeds crash, among them 2004, 2064 and 2069. So do 2034 and 2044 with `--cluster`.
+
 **Cost.** None.

@@ -14,6 +14,8 @@ std::vector<RevisionInfo> Worker::list_revisions() {
   RevisionCall call{RevisionCall::Kind::list, world_.machine, world_.process, world_.now()};
   std::vector<RevisionInfo> all = viewer().revisions();
   call.end = world_.now();
+  // The history knows nothing of what other programs' revisions differ by.
+  std::erase_if(all, [](const auto& info) { return !info.revision.name.starts_with("revision "); });
   for (const RevisionInfo& info : all) call.revisions.push_back(info.revision.id);
   world_.record(std::move(call));
   return all;

@@ -3,6 +3,7 @@
 #include "sim/seeds/mirrors.hpp"
 #include "sim/seeds/run.hpp"
 #include "sim/seeds/subcontractors.hpp"
+#include "sim/seeds/surveyor.hpp"
 #include "sim/seeds/trail_audit.hpp"
 #include "sim/seeds/vault.hpp"
 
@@ -101,6 +102,7 @@ class ClusterRun {
   }
 
   void work_under_faults() {
+    if (plan_.has_surveyor) surveyor_.start();
     scheduler_.preemption_odds = plan_.preemption_odds;
     scheduler_.longest_preemption = plan_.longest_preemption;
     for (Node& node : cluster_.nodes) node.slowest_disk_operation = plan_.slowest_disk;
@@ -113,6 +115,7 @@ class ClusterRun {
     await_whole();
     if (!crew_.finish()) complain("a client hangs though the faults are over");
     mirrors_.await_end();
+    surveyor_.await_end();
   }
 
   // It loses the primary for good first, so that it reads what a standby has.
@@ -200,6 +203,7 @@ class ClusterRun {
   World world_;
   Scheduler& scheduler_ = world_.scheduler();
   Crew crew_{world_, plan_};
+  Surveyor surveyor_{world_, crew_};
   Mirrors mirrors_{world_, crew_, plan_};
   Cluster cluster_;
   const std::ranges::take_view<std::ranges::ref_view<std::deque<Node>>> members_{

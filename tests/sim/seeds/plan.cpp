@@ -98,6 +98,7 @@ constexpr std::uint64_t first_seed_with_long_keys = 800;
 constexpr std::uint64_t first_seed_with_crates = 900;
 constexpr std::uint64_t first_seed_with_a_quarry = 1000;
 constexpr std::uint64_t first_seed_with_mirrors = 1000;
+constexpr std::uint64_t first_seed_with_a_surveyor = 2000;
 constexpr std::uint64_t first_seed_with_limited_accounts = 1000;
 
 // A phantom needs a leaf to split or merge while an update that found a key absent there is open.
@@ -130,6 +131,26 @@ void add_mirrors(Dice& dice, Plan& plan) {
   plan.mirrors = dice.between(2, 4);
   vary(dice, plan.server.store.trail.bytes, 8 * kib, 128 * kib, 40);
   plan.ending = Ending::none;
+}
+
+void add_later_features(Dice& dice, Dice& calls, std::uint64_t seed, Plan& plan) {
+  if (seed >= first_seed_with_long_keys && seed % 4 == 3) strain_index(dice, plan);
+  if (seed >= first_seed_with_long_keys && seed % 8 == 1) make_trees_busy(dice, plan);
+  if (seed >= first_seed_with_crates && seed % 16 == 6) {
+    plan.shape.shelf = calls.scale(30, 70);
+    plan.shape.crates = true;
+  }
+  if (seed >= first_seed_with_a_quarry && seed % 32 == 13) {
+    plan.has_quarry = true;
+    plan.faults.push_back(Fault::crash_server);
+  }
+  if (seed >= first_seed_with_mirrors && seed % 5 == 2) add_mirrors(dice, plan);
+  if (seed >= first_seed_with_a_surveyor && seed % 5 == 4) {
+    plan.has_surveyor = true;
+    plan.faults.push_back(Fault::crash_server);
+  }
+  if (seed >= first_seed_with_limited_accounts && seed % 7 == 3)
+    plan.subcontractors = calls.between(1, 3);
 }
 
 }  // namespace
@@ -173,19 +194,7 @@ Plan draw_plan(Dice& dice, std::uint64_t seed) {
   if (calls.percent(35)) plan.shape.totals = calls.scale(5, 80);
   if (calls.percent(25)) plan.shape.shelf = calls.scale(10, 70);
   if (calls.percent(35)) plan.shape.revisions = calls.scale(5, 50);
-  if (seed >= first_seed_with_long_keys && seed % 4 == 3) strain_index(dice, plan);
-  if (seed >= first_seed_with_long_keys && seed % 8 == 1) make_trees_busy(dice, plan);
-  if (seed >= first_seed_with_crates && seed % 16 == 6) {
-    plan.shape.shelf = calls.scale(30, 70);
-    plan.shape.crates = true;
-  }
-  if (seed >= first_seed_with_a_quarry && seed % 32 == 13) {
-    plan.has_quarry = true;
-    plan.faults.push_back(Fault::crash_server);
-  }
-  if (seed >= first_seed_with_mirrors && seed % 5 == 2) add_mirrors(dice, plan);
-  if (seed >= first_seed_with_limited_accounts && seed % 7 == 3)
-    plan.subcontractors = calls.between(1, 3);
+  add_later_features(dice, calls, seed, plan);
   // The shortest round trips are a fraction of the longest, so this makes some clients far.
   Dice spare = dice;
   vary(spare, plan.server.core.longest_bar, 10us, 4ms);

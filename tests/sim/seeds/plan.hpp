@@ -46,6 +46,7 @@ struct Plan {
   bool has_quarry = false;           // Extents are then handed out fast, and checkpoints are slow.
   unsigned subcontractors = 0;       // Processes of limited accounts.
   unsigned mirrors = 0;              // Programs that follow the trail.
+  bool has_surveyor = false;         // A program that keeps long views through the faults.
   Ending ending = Ending::none;
 
   [[nodiscard]] bool trims_trail() const { return server.store.trail.bytes != UINT64_MAX; }

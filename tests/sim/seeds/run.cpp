@@ -6,6 +6,7 @@
 #include "sim/seeds/quarry.hpp"
 #include "sim/seeds/saboteur.hpp"
 #include "sim/seeds/subcontractors.hpp"
+#include "sim/seeds/surveyor.hpp"
 #include "sim/seeds/trail_audit.hpp"
 #include "sim/seeds/vault.hpp"
 
@@ -63,6 +64,7 @@ class Run {
   }
 
   void work_under_faults() {
+    if (plan_.has_surveyor) surveyor_.start();
     world_.scheduler().preemption_odds = plan_.preemption_odds;
     world_.scheduler().longest_preemption = plan_.longest_preemption;
     server_.slowest_disk_operation = plan_.slowest_disk;
@@ -73,6 +75,7 @@ class Run {
     saboteur_.run();
     if (!crew_.finish()) complain("a client hangs though the faults are over");
     mirrors_.await_end();
+    surveyor_.await_end();
     if (!saboteur_.failed_page_reads()) return;
     // The audit then shows that all of it can be read again.
     std::erase_if(crew_.history(), [](const auto& event) {
@@ -219,6 +222,7 @@ class Run {
   Server& server_ = world_.server();
   Workstation& auditor_ = world_.add_workstation("auditor");
   Crew crew_{world_, plan_};
+  Surveyor surveyor_{world_, crew_};
   Mirrors mirrors_{world_, crew_, plan_};
   Subcontractors subcontractors_{world_, crew_, plan_, server_.options, [this] {
                                    return server_.serving() ? &server_.process() : nullptr;

@@ -75,6 +75,17 @@ TEST(Seeds, WithLimitedAccountsKeepEveryPromiseAsTheirRightsChange) {
   }
 }
 
+TEST(Seeds, WithASurveyorKeepItsViewsAndScansExact) {
+  for (std::uint64_t i = 0; i < seeds_per_batch / 2; ++i) {
+    const std::uint64_t seed = 2004 + 5 * i;
+    EXPECT_THAT(run_seed(seed).breaches, testing::IsEmpty())
+        << "replay: strake-sim --trace " << seed;
+    if (i % 4 != 0) continue;
+    EXPECT_THAT(run_cluster_seed(seed).breaches, testing::IsEmpty())
+        << "replay: strake-sim --cluster --trace " << seed;
+  }
+}
+
 TEST(Seeds, ReplayExactly) {
   for (std::uint64_t seed = 0; seed < 15; ++seed) {
     const bool archiving = seed >= 10;
