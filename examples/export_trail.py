@@ -4,7 +4,7 @@
 
 Kill it at any moment. It goes on from where it was, with nothing missed or repeated. `gaps` has
 each place where the trail lacked entries or a new history began, and `undone` has the exported
-commits that the database no longer knows of, as after a restore.
+commits that a restore has left out.
 """
 
 import bisect
@@ -19,6 +19,7 @@ import strake
 TABLES = """
 create table if not exists progress (position text);
 create table if not exists commits (position text, time real, account text, label text, event text);
+create index if not exists commits_by_position on commits (position);
 create table if not exists changes (position text, object text);
 create table if not exists others (position text, kind text, id text);
 create table if not exists gaps (position text, reason text);
@@ -30,7 +31,8 @@ OTHER_KINDS = ("emptied_files", "dropped_files", "indexes", "dropped_indexes")
 def store(target, entry):
     position = entry.position
     # A later restore may bring back what an earlier one undid.
-    if target.execute("delete from undone where position = ?", (position,)).rowcount:
+    target.execute("delete from undone where position = ?", (position,))
+    if target.execute("select 1 from commits where position = ?", (position,)).fetchone():
         return
     row = (position, entry.time, entry.account, entry.label, entry.event)
     target.execute("insert into commits values (?, ?, ?, ?, ?)", row)
@@ -53,11 +55,15 @@ def go_back(db, target):
     """Returns the last exported position that the database has, and marks the later ones."""
     newest_first = "select position from commits where position not in undone order by rowid desc"
     rows = (position for (position,) in target.execute(newest_first))
-    while batch := list(itertools.islice(rows, 10_000)):
-        kept = bisect.bisect(batch, False, key=lambda position: not is_discarded(db, position))
-        target.executemany("insert into undone values (?)", zip(batch[:kept]))
-        if kept < len(batch):
-            return batch[kept]
+    later = []
+    # Of each history, the database has the commits up to some point.
+    for _, history in itertools.groupby(rows, key=lambda position: position.partition("-")[0]):
+        while batch := list(itertools.islice(history, 10_000)):
+            kept = bisect.bisect(batch, False, key=lambda position: not is_discarded(db, position))
+            later += batch[:kept]
+            if kept < len(batch):
+                target.executemany("insert into undone values (?)", zip(later))
+                return batch[kept]
     return None
 
 
@@ -68,8 +74,12 @@ def export_some(db, target, position):
     except strake.TrailGap as gap:
         target.execute("insert into gaps values (?, ?)", (position, str(gap)))
         return gap.next, True
-    except strake.HistoryDiscarded:
-        return go_back(db, target), True
+    except strake.HistoryDiscarded as error:
+        db.position()  # This raises it again if the connection is of no more use.
+        kept = go_back(db, target)
+        if kept is None:  # The trail may only have lost them all.
+            target.execute("insert into gaps values (?, ?)", (position, str(error)))
+        return kept, True
     for entry in page.entries:
         store(target, entry)
     return page.next, page.more

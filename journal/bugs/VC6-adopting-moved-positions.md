@@ -10,4 +10,4 @@
 
 **Test.** `StoredTrail.AnAdoptionMovesNoPositionWhereverItsFirstStartIsCut`.
 
-**Cost.** None. If the disk has no room for the trail at that start, and the server stops before it has, the next start falls back to the replay point. Followers then get `HistoryDiscarded`.
+**Cost.** None. [WE4](WE4-adopting-on-a-full-disk-moved-positions.md) is the same on a full disk.

@@ -1,6 +1,7 @@
 // The trail as programs and administrators meet it.
 #include "archive/writer.hpp"
 #include "backup/archive_reader.hpp"
+#include "model/limits.hpp"
 #include "operations/excerpts.hpp"
 #include "operations/fixture.hpp"
 #include "store/trail/describe.hpp"
@@ -16,15 +17,17 @@ class KeptTrail : public Operations {
   KeptTrail() : Operations(/*archiving=*/true) {}
 
   static std::vector<TrailEntry> all_after(Database& database, TrailPosition from = {},
-                                           std::span<const FileId> files = {}) {
+                                           std::span<const FileId> files = {}, int restores = 0) {
     std::vector<TrailEntry> all;
     for (TrailPage page{.next = from, .more = true}; page.more;) try {
         page = database.commits(page.next, files, 3);
         all.insert(all.end(), page.entries.begin(), page.entries.end());
       } catch (const TrailGap& gap) {
-        if (!std::string_view(gap.what()).starts_with("a new history begins")) throw;
+        if (restores-- == 0) throw;
+        EXPECT_THAT(gap.what(), StartsWith("a new history begins"));
         page.next = gap.next();
       }
+    EXPECT_EQ(restores, 0);
     return all;
   }
   // Splits of an index's leaves come at any time, and are left out.
@@ -133,7 +136,7 @@ TEST_F(KeptTrail, LastsThroughBackupsAndRestoresWhichRefuseWhatTheyLeaveOut) {
   replace_database({"restore", "--archive", archive, backup});
   Database restored = connect_anew();
   edit(restored, "restored");
-  std::vector<TrailEntry> inherited = all_after(restored);
+  std::vector<TrailEntry> inherited = all_after(restored, {}, {}, 1);
   EXPECT_NE(inherited.back().position.history, saved.history);
   inherited.resize(original.size());
   EXPECT_TRUE(inherited == original);
@@ -148,7 +151,7 @@ TEST_F(KeptTrail, LastsThroughBackupsAndRestoresWhichRefuseWhatTheyLeaveOut) {
   IndexId drawn{};
   restored.update(
       [&](Transaction& tx) { tx.bind(drawn = tx.create_index("drawn"), "key", parts[0]); });
-  EXPECT_THAT(all_after(restored).back().indexes, ElementsAre(drawn));
+  EXPECT_THAT(all_after(restored, {}, {}, 2).back().indexes, ElementsAre(drawn));
   edit(restored, "restored again");
   EXPECT_THAT(labels_in_history(restored),
               ElementsAre("restored again", "restored", "archived", "backed up", "first"));
@@ -157,7 +160,7 @@ TEST_F(KeptTrail, LastsThroughBackupsAndRestoresWhichRefuseWhatTheyLeaveOut) {
   restored = connect_anew();
   EXPECT_THAT(labels_in_history(restored), ElementsAre("backed up", "first"));
   EXPECT_THROW(std::ignore = restored.commits(saved), TrailGap);
-  EXPECT_NO_THROW(all_after(restored, saved));
+  EXPECT_NO_THROW(all_after(restored, saved, {}, 1));
   EXPECT_THROW(std::ignore = restored.commits(original.back().position), HistoryDiscarded);
 }
 
@@ -252,6 +255,24 @@ TEST_F(KeptTrail, TheCommandsPrintIt) {
       nlohmann::json::parse(ask({"commits", "--after", before.to_string(), "--file", "parts"}).out);
   EXPECT_EQ(line["position"], newest[0]["position"]);
   EXPECT_EQ(line["objects"].size(), 1);
+}
+
+TEST_F(KeptTrail, AResumingWatchIsSparedACommitOfVeryManyScatteredObjects) {
+  const std::size_t runs = limits::watch_backlog + 1;
+  std::vector<ObjectId> many(2 * runs);
+  db.update(
+      [&](Transaction& tx) { std::ranges::generate(many, [&] { return tx.create(file, {}); }); });
+  std::ranges::sort(many);
+  const TrailPosition before = db.position();
+  db.update([&](Transaction& tx) {
+    for (std::size_t i = 0; i < many.size(); i += 2) tx.write(many[i], bytes_of("x"));
+  });
+  const auto first_news = [&](Watch watch) { return watch.next(std::chrono::minutes(1)); };
+  const News news = first_news(db.watch(file, {.after = before}));
+  EXPECT_TRUE(news.reread);
+  EXPECT_EQ(news.position, db.position());
+  EXPECT_EQ(first_news(db.watch(many[0], {.after = before})).changes.size(), 1);
+  EXPECT_EQ(db.commits(before).entries.at(0).objects.size(), runs);
 }
 
 TEST_F(KeptTrail, CanBeTurnedOff) {

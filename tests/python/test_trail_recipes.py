@@ -103,32 +103,67 @@ class TrailRecipesTest(ServerTest):
         self.db.update(lambda tx: tx.create_file("later"))
         expect(b"longer")
 
-    def export(self, query):
-        """Runs the exporter until it has caught up."""
-        target = self.home / "trail.db"
+    def go_back_to(self, original):
+        self.server.kill()
+        shutil.rmtree(self.server.folder)
+        original.rename(self.server.folder)
+        run(BIN / "strake", "adopt", self.server.folder, "--current")
+        self.server.start()
+        self.db = self.connect()
 
-        def rows(query):
-            with contextlib.closing(sqlite3.connect(target, timeout=HANG_TIME)) as connection:
-                return connection.execute(query).fetchall()
+    def restore_for_a_while(self):
+        """Gives the original folder."""
+        self.back_up("backup")
+        self.server.kill()
+        original = Path(shutil.copytree(self.server.folder, self.home / "original"))
+        self.restore("backup")
+        self.edit("given up")
+        return original
 
+    def test_a_mirror_drops_what_it_read_of_a_restore_that_was_given_up(self):
+        mirror = Mirror(self.server.url, self.file)
+        mirror.step()
+        self.edit("real")
+        original = self.restore_for_a_while()
+        mirror.step()
+        self.assertEqual(mirror.objects, {self.bolt: b"given up"})
+        self.go_back_to(original)
+        wait_until(mirror.step)
+        self.assertEqual(mirror.objects, {self.bolt: b"real"})
+
+    @contextlib.contextmanager
+    def exporter(self):
+        command = [*DIES_WITH_US, sys.executable, EXPORTER, self.home / "trail.db"]
+        with subprocess.Popen(command, env={**os.environ, "STRAKE_URL": self.server.url}) as it:
+            try:
+                yield it
+            finally:
+                it.kill()
+
+    def exported(self, query):
+        target = sqlite3.connect(self.home / "trail.db", timeout=HANG_TIME)
+        with contextlib.closing(target):
+            return target.execute(query).fetchall()
+
+    def await_export(self, exporter):
         def is_done():
             self.assertIsNone(exporter.poll())
             with contextlib.suppress(sqlite3.OperationalError):  # It has yet to make its tables.
-                return rows("select position from progress") == [(self.db.position(),)]
+                return self.exported("select position from progress") == [(self.db.position(),)]
 
-        command = [*DIES_WITH_US, sys.executable, EXPORTER, target]
-        with subprocess.Popen(
-            command, env={**os.environ, "STRAKE_URL": self.server.url}
-        ) as exporter:
-            try:
-                wait_until(is_done)
-            finally:
-                exporter.kill()
-        return rows(query)
+        wait_until(is_done)
+
+    def export(self, query):
+        """Runs the exporter until it has caught up."""
+        with self.exporter() as exporter:
+            self.await_export(exporter)
+        return self.exported(query)
 
     def test_the_exporter_misses_and_repeats_nothing(self):
         def expect(kept, undone):
-            query = "select label from commits where label != '' and position {} in undone"
+            query = (
+                "select label from commits where label != '' and position {} in undone order by 1"
+            )
             self.assertEqual([label for (label,) in self.export(query.format("not"))], kept)
             self.assertEqual([label for (label,) in self.export(query.format(""))], undone)
 
@@ -148,6 +183,31 @@ class TrailRecipesTest(ServerTest):
         self.restore("first")
         self.edit("f")
         expect(["a", "b", "f"], ["c", "d", "e"])
+
+    def test_the_exporter_takes_a_history_that_is_trimmed_for_a_gap(self):
+        self.edit("a")
+        self.export("select 1")
+        kept = self.db.position()
+        self.edit("b")
+        self.back_up("backup")
+        self.server.flags = ("--trail-days", "0")
+        self.restore("backup")
+        self.edit("c")
+        wait_until(lambda: not any((self.server.folder / "pages").glob("trail-*")))
+        self.assertRaises(strake.TrailGap, self.db.commits, kept)
+        self.assertEqual(self.export("select count(*) from undone"), [(0,)])
+        self.assertEqual(self.export("select position from gaps"), [(kept,)])
+
+    def test_the_exporter_ends_if_the_server_goes_back_to_a_history_that_it_had_left(self):
+        self.edit("a")
+        with self.exporter() as exporter:
+            self.await_export(exporter)
+            original = self.restore_for_a_while()
+            self.await_export(exporter)
+            self.go_back_to(original)
+            self.assertNotEqual(exporter.wait(HANG_TIME), 0)
+        undone = "select label from commits where position in undone"
+        self.assertEqual(self.export(undone), [("given up",)])
 
     def test_the_exporter_keeps_drops_and_indexes(self):
         index = self.db.update(lambda tx: tx.create_index("by number"))

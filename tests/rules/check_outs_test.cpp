@@ -61,6 +61,17 @@ TEST_F(CheckOutRules, NobodySavesWhileTheyCannotBeRead) {
   save(bo, q);
 }
 
+TEST_F(CheckOutRules, SavesGoOnOnceTheyCanBeReadThoughTheCacheHasNoRoomForThem) {
+  for (const ObjectId id : objects.many) std::ignore = ana.check_out(id, std::string(200, 'x'));
+  server.options.store.memory_bytes = 16 * limits::kib;
+  restart_with_damage();
+  EXPECT_THROW(save(bo, q), Corrupt);
+  flip();
+  pass(1min);
+  save(bo, q);
+  EXPECT_THROW(save(bo, p), Claimed);
+}
+
 TEST_F(CheckOutRules, AnAdministratorCanGiveUpThoseThatAreLost) {
   restart_with_damage();
   client::Client tool(std::make_unique<Link>(scheduler, world.add_workstation("operator")),

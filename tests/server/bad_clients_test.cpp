@@ -251,6 +251,32 @@ TEST_F(BadClient, ThatNeverReadsIsDropped) {
   EXPECT_TRUE(eventually([&] { return database.status_json().find("raw") == std::string::npos; }));
 }
 
+ListCommits listing_of_runs(std::size_t runs) {
+  ObjectSet scattered;
+  for (Serial serial = 0; serial < 2 * runs; serial += 2) scattered.add({serial, serial});
+  return {.entries = 1, .objects = {{0, std::move(scattered)}}};
+}
+
+TEST_F(BadClient, ThatNeverReadsCanQueueFewLargeListings) {
+  const PageId page = page_of(create(std::string(1600, 'x')));
+  const Fetch fetch{
+      .key = key,
+      .pages = std::vector<PageRequest>(limits::pages_per_fetch, {page, ObjectSet::all()})};
+  RawClient client(server.url());
+  client.send({.disclosure = {.anchored = {key}}});
+  for (int i = 0; i < 200; ++i) client.send({.request = fetch});  // Their replies fill the link.
+  const Buffer listing = encode(ClientMessage{.request = listing_of_runs(limits::watched)});
+  int sent = 0;
+  while (sent < 200 && client.send_frame(listing, std::chrono::seconds(1))) ++sent;
+  EXPECT_LT(sent, 200);
+  expect_bystander_served();
+}
+
+TEST_F(BadClient, CannotListMoreObjectsThanItCouldWatch) {
+  EXPECT_THAT(RawClient(server.url()).ask({.request = listing_of_runs(limits::watched + 1)}),
+              VariantWith<Failure>(is_failure(Cause::misuse, "too many files and objects")));
+}
+
 TEST_F(BadClient, ThatFloodsGetsOnlyItsShare) {
   const Buffer empty = encode(ClientMessage{});
   const Buffer large =

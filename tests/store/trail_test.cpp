@@ -458,6 +458,23 @@ TEST(StoredTrail, GoesOnIntoTheHistoryThatAnAdoptionBegins) {
   EXPECT_THROW(std::ignore = rig.after({7, 101}, 1), HistoryDiscarded);
 }
 
+TEST(StoredTrail, AnAdoptionOnAFullDiskMovesNoPosition) {
+  TrailRig rig(19);
+  rig.churn(15);
+  rig.maintains = false;
+  rig.churn(5);
+  rig.store.reset();
+  Store::adopt(rig.disk, 8);
+  rig.disk.set_capacity(rig.disk.used_bytes("pages"), "pages");
+  rig.open();
+  rig.restart();
+  rig.disk.set_capacity(std::uint64_t{1} << 30, "pages");
+  rig.churn(2);
+  std::ignore = rig.verify();  // It may have a gap.
+  EXPECT_EQ(rig.after({7, 20}, 5).next, (TrailPosition{8, 20}));
+  EXPECT_EQ(rig.after({8, 20}, 5).entries.size(), 2);
+}
+
 TEST(StoredTrail, AnAdoptionMovesNoPositionWhereverItsFirstStartIsCut) {
   for (int operations = 0, cut = 1; cut != 0; ++operations) {
     TrailRig rig(16);

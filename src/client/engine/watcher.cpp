@@ -24,10 +24,11 @@ Watcher::Watcher(std::shared_ptr<Client> client, std::span<const ObjectId> objec
   request_ = {.objects = by_page({objects.begin(), objects.end()}),
               .files = {files.begin(), files.end()},
               .within = std::min(options.within, WatchOptions().within)};
-  try {
-    if (reads_trail_) std::ignore = client_->list(listing_request(1));  // A bad position throws.
-  } catch (const TrailGap& gap) {
-    if (gap.next().history == told_.history) throw;
+  if (reads_trail_) {  // So that a bad position throws. It reads no further.
+    protocol::ListCommits trial = listing_request(1);
+    trial.through = told_.commit;
+    trial.most_runs = {};
+    std::ignore = client_->list(std::move(trial));
   }
   if (begin()) return;
   unsubscribe();
@@ -201,7 +202,7 @@ News Watcher::take_listing(protocol::Reply& reply) {
 }
 
 protocol::ListCommits Watcher::listing_request(std::uint32_t entries) const {
-  return {told_, entries, request_.files, request_.objects};
+  return {told_, entries, request_.files, request_.objects, std::nullopt, {limits::watch_backlog}};
 }
 
 void Watcher::subscribe() {

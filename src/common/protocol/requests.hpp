@@ -207,7 +207,9 @@ struct ListCommits {
   // Unless both are empty, it wants only the commits that changed these, and no other objects.
   std::vector<FileId> files{};
   std::vector<PageObjects> objects{};
-  std::optional<CommitNumber> through{};  // For a backup.
+  std::optional<CommitNumber> through{};  // For a backup. It passes from history to history.
+  // For a watch: an entry with more runs of objects to list is a gap. Minor version 1.
+  Skippable<std::uint32_t> most_runs{};
 };
 
 // The commits that changed an object before a position, or ever. Answered by a trail::Listing.

@@ -7,6 +7,7 @@
 #include "cluster/page_repairer.hpp"
 #include "cluster/receipt_repairer.hpp"
 #include "cluster/store_check.hpp"
+#include "store/trail/volume.hpp"
 
 namespace strake::cluster {
 
@@ -99,6 +100,7 @@ class StoreKeeper {
       parts_.membership.stage == Stage::joined;  // It may never have had a store.
   Phase phase_ = Phase::to_open;
   AsMember how_;
+  const std::shared_ptr<trail::Shelf> unsaved_trail_ = std::make_shared<trail::Shelf>();
   std::optional<OpenStore> open_;
   std::optional<LogRepairer> closed_repairer_;
   bool mended_in_vain_ = false;

@@ -31,6 +31,7 @@ struct PendingReply {
   protocol::MessageNumber request = 0;
   std::variant<Gathering, ReplyMaker> work;
   bool inquiry = false;    // A verdict or the status, which must not wait for a sick page file.
+  bool bulk = false;       // A reply maker that gives way as a scan does.
   std::size_t weight = 0;  // The bytes that a reply maker keeps in memory.
 };
 

@@ -281,10 +281,14 @@ struct Core::State : Parts {
     if (!newest) newest_report = newest = std::make_shared<NewestReport>();
     newest->store(std::move(report));
     for (const Requester requester : std::exchange(status_requesters, {})) {
-      sessions.reply_to_inquiry(requester, [newest](Store& store, HostServices* host_services) {
-        const HostReport host = host_services != nullptr ? host_services->report() : HostReport{};
-        return protocol::Status{newest->load()->to_json(store.status(), host)};
-      });
+      sessions.reply_to_inquiry(
+          requester,
+          [newest](Store& store, HostServices* host_services) {
+            const HostReport host =
+                host_services != nullptr ? host_services->report() : HostReport{};
+            return protocol::Status{newest->load()->to_json(store.status(), host)};
+          },
+          /*weight=*/0);
     }
   }
 

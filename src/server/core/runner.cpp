@@ -14,10 +14,13 @@ void answer_with_pages(Parts& core, Requester requester, FileId file, CommitNumb
   PageListing listing = core.occupancy.listing(file, core.publisher.witness().commit);
   if (listing.stretches.size() == 1)
     return core.sessions.reply(requester, listing.list(core.store, state));
+  const std::size_t weight = std::span(listing.stretches).size_bytes();
   core.sessions.reply_with(
-      requester, [listing = std::move(listing), state](Store& store, HostServices* /*unused*/) {
+      requester,
+      [listing = std::move(listing), state](Store& store, HostServices* /*unused*/) {
         return listing.list(store, state);
-      });
+      },
+      weight);
 }
 
 void run_transaction(Parts& core, Transaction& transaction, Time now) {

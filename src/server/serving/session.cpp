@@ -115,6 +115,7 @@ std::invoke_result_t<Make> Session::or_failure(Make make) const try {
 void Session::run(PendingReply pending_reply) {
   const Time began = dependencies_.host.now();
   Job job{.kind = pending_reply.inquiry ? Job::Kind::inquiry : Job::Kind::reply_maker};
+  if (pending_reply.bulk) job.kind = Job::Kind::scan;
   if (const auto* gathering = std::get_if<Gathering>(&pending_reply.work)) {
     if (!gathering->fetch.bulk && try_finish(pending_reply, began)) return;
     job = {.kind = gathering->fetch.bulk ? Job::Kind::scan : Job::Kind::fetch,
@@ -126,9 +127,13 @@ void Session::run(PendingReply pending_reply) {
              began](const Job::Turn& turn) {
     if (const auto* reply_maker = std::get_if<coherence::ReplyMaker>(&pending_reply.work)) {
       const Dependencies& dependencies = self->dependencies_;
-      self->finish_pending_reply(pending_reply, self->or_failure([&] {
-        return (*reply_maker)(dependencies.store, dependencies.host_services);
-      }));
+      protocol::Reply reply;
+      const auto make = [&] {
+        reply = self->or_failure(
+            [&] { return (*reply_maker)(dependencies.store, dependencies.host_services); });
+      };
+      pending_reply.bulk ? turn(make, {}) : make();  // With no pages, it is never postponed.
+      self->finish_pending_reply(pending_reply, std::move(reply));
     } else {
       try {
         self->finish_on_disk(pending_reply, turn, began);

@@ -28,6 +28,7 @@ struct PageReport {
   std::atomic<Finding> finding = Finding::none_yet;
   ObjectSet asked_about;                // Fixed once the read begins.
   HashMap<Serial, ObjectShape> shapes;  // Of those that exist. Fixed once there is a finding.
+  std::optional<Page> check_outs;       // Likewise: their page, if it is that one and is whole.
 };
 using PageCheck = std::shared_ptr<PageReport>;
 

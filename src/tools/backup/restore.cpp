@@ -230,6 +230,7 @@ class Restorer {
 
   void complete(const Credentials& credentials, const Predecessors& predecessors) {
     trail_.finish(database_.first_position(credentials.accounts));
+    if (auto warning = trail_.warning()) reached_.warnings.push_back(*std::move(warning));
     database_.finish(credentials, predecessors, kept_changes_);
   }
 

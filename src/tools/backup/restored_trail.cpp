@@ -3,11 +3,14 @@
 #include <fmt/core.h>
 
 #include "base/containers.hpp"
+#include "model/limits.hpp"
 
 namespace strake::backup {
 namespace {
 
-constexpr std::size_t restored_entries_per_save = 1 << 15;
+constexpr std::size_t restored_bytes_per_save = 4 * limits::mib;
+// The trail leaves half of the room that it could have to the pages and the log, up to this much.
+constexpr std::uint64_t most_room_left_by_trail = 2048 * limits::mib;
 
 }  // namespace
 
@@ -29,8 +32,7 @@ std::vector<std::string> RestoredTrail::copy(const BackupReader& backup, std::ui
         events.push_back(entry.note.event);
       }
     }
-    unsaved_ += listing.entries.size();
-    if (unsaved_ >= restored_entries_per_save) save();
+    note_written(encoded_size(listing));
   });
   trail_.continue_at({state.history, state.commit});
   return events;
@@ -38,13 +40,15 @@ std::vector<std::string> RestoredTrail::copy(const BackupReader& backup, std::ui
 
 void RestoredTrail::take(const WholeCommit& commit) {
   SmallVector<const Redo*, 4> parts;
+  std::size_t bytes = sizeof(trail::Mark) + commit.note.bytes.size();
   for (const Redo& part : commit.parts) {
+    bytes += part.size();
     if (const PageRedo* orders = owner_redo_in(part)) owners_.obey(*orders);
     parts.push_back(&part);
   }
   trail_.add(commit.number, commit.time, commit.note.bytes.bytes(), {parts.data(), parts.size()},
              owners_);
-  if (++unsaved_ >= restored_entries_per_save) save();
+  note_written(bytes);
 }
 
 void RestoredTrail::finish(TrailPosition begins) {
@@ -52,11 +56,33 @@ void RestoredTrail::finish(TrailPosition begins) {
   save();
 }
 
+std::optional<std::string> RestoredTrail::warning() const {
+  if (!has_trimmed_) return std::nullopt;
+  return fmt::format("the disk has no room for all of the trail, which now begins after {}",
+                     trail_.status().begins.to_string());
+}
+
+void RestoredTrail::note_written(std::size_t bytes) {
+  if (unsaved_ += bytes; unsaved_ >= restored_bytes_per_save) save();
+}
+
 void RestoredTrail::save() {
   unsaved_ = 0;
-  if (trail_.save()) return;
-  throw StorageFull(
-      fmt::format("{} has too little room; free some space and try again", disk_.path("")));
+  const std::uint64_t room = trail_.status().bytes + disk_.free_bytes(trail::trail_folder);
+  std::uint64_t limit = room - std::min(room / 2, most_room_left_by_trail);
+  for (trim_to(limit); !trail_.save(); trim_to(limit /= 2)) {
+    if (limit > limits::mib) continue;
+    throw StorageFull(
+        fmt::format("{} has too little room; free some space and try again", disk_.path("")));
+  }
+}
+
+void RestoredTrail::trim_to(std::uint64_t bytes) {
+  const TrailPosition began = trail_.status().begins;
+  trail_.set_limit(std::max<std::uint64_t>(bytes, limits::mib));
+  while (trail_.trim() == storage::Progress::some) {
+  }
+  has_trimmed_ |= trail_.status().begins != began;
 }
 
 }  // namespace strake::backup

@@ -5,10 +5,12 @@
 namespace strake::backup {
 
 // Gives a restored database the trail of the history that it comes from: the backup's, and then the
-// entries of the archive's records. Calls throw Corrupt, DiskError or StorageFull.
+// entries of the archive's records. That may be far more than the server kept, so the oldest give
+// way if the disk is short of room. Calls throw Corrupt, DiskError or StorageFull.
 class RestoredTrail {
  public:
-  explicit RestoredTrail(Disk& disk) : disk_(disk), trail_(disk, {}) {}
+  explicit RestoredTrail(Disk& disk)
+      : disk_(disk), trail_(disk, {.write_bytes = block_size, .most_unsaved_bytes = UINT64_MAX}) {}
 
   // Comes first. It leaves out what came after the backup's accounts, which have that `revision`.
   // Gives the events of the changes to them that came after the backup's commit.
@@ -21,14 +23,20 @@ class RestoredTrail {
   void skip_to(TrailPosition position) { trail_.continue_at(position); }
   // The restored database's own entries will follow this position.
   void finish(TrailPosition begins);
+  // Says so if any entries have given way.
+  [[nodiscard]] std::optional<std::string> warning() const;
 
  private:
+  // Of entries or pages, which are on their way to the disk.
+  void note_written(std::size_t bytes);
   void save();
+  void trim_to(std::uint64_t bytes);
 
   Disk& disk_;
   trail::Trail trail_;
   storage::PageOwners owners_;  // As of the last commit taken. The database's own lag behind.
-  std::size_t unsaved_ = 0;     // Entries.
+  std::size_t unsaved_ = 0;     // Bytes.
+  bool has_trimmed_ = false;
 };
 
 }  // namespace strake::backup

@@ -97,13 +97,16 @@ TrailPage across_histories(client::Client& client, Database& db, const TrailPosi
 } catch (const TrailGap& gap) {
   // Asked as a backup asks, the server reports only entries that are missing.
   protocol::ListCommits rest{after, 1, {files.begin(), files.end()}, {}, UINT64_MAX};
-  for (bool more = true; more && rest.after != gap.next();) {
+  const auto has_crossed = [&] {
+    return rest.after.history == gap.next().history && rest.after.commit == gap.next().commit;
+  };
+  for (bool more = true; more && !has_crossed();) {
     const trail::Listing listing = client.list(rest);
     if (!listing.entries.empty()) throw;
     rest.after = listing.next;
     more = listing.more;
   }
-  if (rest.after != gap.next()) throw;
+  if (!has_crossed()) throw;
   return {.next = gap.next(), .more = true};
 }
 

@@ -5,39 +5,61 @@
 namespace strake::sim {
 namespace {
 
-class MembersTrails : public ClusterStage {};
+// All three disks are full, and the last entries of each trail are only in memory.
+class MembersTrails : public ClusterStage {
+ protected:
+  MembersTrails() {
+    Actor& writer = client();
+    writer.db.update([&](Transaction& txn) {
+      const FileId file = txn.create_file("parts");
+      for (ObjectId& part : parts_) part = txn.create(file, bytes_of("part"));
+    });
+    pass(5s);
+    before_ = writer.db.position();
+    for (Node& node : members()) node.disk().set_capacity(node.disk().used_bytes());
+    for (const ObjectId part : parts_)
+      writer.db.update([&](Transaction& txn) { txn.erase(part); },
+                       {.label = std::string(200, 'x')});
+    const auto grow = [](Transaction& txn) {
+      txn.create(txn.create_file("large"), bytes_of(std::string(limits::mib, 'x')));
+    };
+    EXPECT_THROW(writer.db.update(grow), StorageFull);
+    EXPECT_TRUE(serves(a));
+  }
+
+  static void make_room(Node& node) { node.disk().set_capacity(std::uint64_t{1} << 40); }
+
+  void expect_a_whole_trail_once_there_is_room() {
+    pass(2s);
+    for (Node& node : members()) make_room(node);
+    expect_recovery();
+    EXPECT_EQ(copies(a), 0);
+    restart(a);
+    expect_recovery();
+    std::size_t listed = 0;
+    const auto count = [&](const trail::PackedEntry& /*entry*/) { return ++listed, std::nullopt; };
+    EXPECT_NO_THROW(std::ignore = trail::list_after(
+                        a.store()->trail(), {before_, before_.commit + parts_.size(), 1}, {count}));
+    EXPECT_EQ(listed, parts_.size());
+  }
+
+ private:
+  std::vector<ObjectId> parts_ = std::vector<ObjectId>(1500);
+  TrailPosition before_;
+};
 
 TEST_F(MembersTrails, APrimaryThatHandsOverForAFullDiskKeepsWhatItCouldNotSave) {
-  Actor& writer = client();
-  std::vector<ObjectId> parts(1500);
-  writer.db.update([&](Transaction& txn) {
-    const FileId file = txn.create_file("parts");
-    for (ObjectId& part : parts) part = txn.create(file, bytes_of("part"));
-  });
-  pass(5s);
-  const TrailPosition before = writer.db.position();
-  for (Node& node : members()) node.disk().set_capacity(node.disk().used_bytes());
-  for (const ObjectId part : parts)
-    writer.db.update([&](Transaction& txn) { txn.erase(part); }, {.label = std::string(200, 'x')});
-  const auto grow = [](Transaction& txn) {
-    txn.create(txn.create_file("large"), bytes_of(std::string(limits::mib, 'x')));
-  };
-  EXPECT_THROW(writer.db.update(grow), StorageFull);
-  ASSERT_TRUE(serves(a));
-
-  const auto make_room = [](Node& node) { node.disk().set_capacity(std::uint64_t{1} << 40); };
   make_room(b);
   make_room(c);
   ASSERT_TRUE(soon([&] { return serves(b) || serves(c); }, 30s)) << cluster.describe();
-  pass(2s);
-  make_room(a);
-  expect_recovery();
+  expect_a_whole_trail_once_there_is_room();
+}
 
-  std::size_t listed = 0;
-  const auto count = [&](const trail::PackedEntry& /*entry*/) { return ++listed, std::nullopt; };
-  EXPECT_NO_THROW(std::ignore = trail::list_after(
-                      a.store()->trail(), {before, before.commit + parts.size(), 1}, {count}));
-  EXPECT_EQ(listed, parts.size());
+TEST_F(MembersTrails, SoDoesOneThatIsDeposed) {
+  a.machine.pause();
+  EXPECT_TRUE(soon([&] { return serves(b) || serves(c); }, 30s));
+  a.machine.resume();
+  expect_a_whole_trail_once_there_is_room();
 }
 
 }  // namespace

@@ -178,11 +178,16 @@ Ruling CheckOuts::try_to_load(PageChecks& page_checks) {
   const Admission admission = store_.check_readable(probe.finish(), page_checks);
   if (admission != Admission::granted && admission != Admission::page_damaged) return admission;
   try {
-    if (const auto page = store_.try_read(check_out_page, store_.newest(), /*bulk=*/false)) {
+    std::optional<Page> page = store_.try_read(check_out_page, store_.newest(), /*bulk=*/false);
+    const PageCheck* read = find_in(page_checks.of_pages, check_out_page);
+    // The cache may have had no room for it.
+    if (!page && read != nullptr && (*read)->finding != Finding::none_yet)
+      page = (*read)->check_outs;
+    if (page) {
       load(*page);
       return Admission::granted;
     }
-    if (admission == Admission::granted) {  // The cache did not keep it.
+    if (admission == Admission::granted) {  // It has just left the cache.
       page_checks.of_pages.erase(check_out_page);
       return Admission::page_awaited;
     }

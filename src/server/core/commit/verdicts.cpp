@@ -18,7 +18,8 @@ void Verdicts::tell(Requester requester, const TransactionId& id) {
 void Verdicts::answer(const Question& question) {
   sessions_.reply_to_inquiry(
       question.requester,
-      [id = question.id](Store& store, HostServices* /*unused*/) { return store.outcome(id); });
+      [id = question.id](Store& store, HostServices* /*unused*/) { return store.outcome(id); },
+      /*weight=*/0);
 }
 
 void Verdicts::on_timer(Time now) {

@@ -55,6 +55,7 @@ void answer(const Exchange& exchange, protocol::ListCheckOuts /*list*/) {
   if (const auto failure = core.check_outs.why_unknown()) return exchange.reply(*failure);
   std::vector<CheckOutTable::Entry> entries;
   for (const auto& [slot, entry] : core.check_out_table.all()) entries.push_back(entry);
+  const std::size_t weight = entries.capacity() * sizeof(CheckOutTable::Entry);
   auto copy = [entries = std::move(entries), rights = exchange.shared_rights(),
                account = session.peer.account](Store& /*unused*/, HostServices* /*unused*/) {
     protocol::CheckOuts list;
@@ -63,8 +64,8 @@ void answer(const Exchange& exchange, protocol::ListCheckOuts /*list*/) {
     return list;
   };
   core.committer.when_forced(
-      [&sessions = core.sessions, to = requester, copy = std::move(copy)]() mutable {
-        sessions.reply_to_inquiry(to, std::move(copy));
+      [&sessions = core.sessions, to = requester, weight, copy = std::move(copy)]() mutable {
+        sessions.reply_to_inquiry(to, std::move(copy), weight);
       });
 }
 

@@ -16,17 +16,20 @@ void answer(const Exchange& exchange, const protocol::CheckChunks& chunks) {
 void answer(const Exchange& exchange, protocol::AskAside ask) {
   const auto& [core, session, requester, now] = exchange;
   const bool sees_objects = exchange.is_administrator();
-  core.sessions.reply_with(requester, [ask, sees_objects, rights = exchange.shared_rights()](
-                                          Store& store, HostServices* /*unused*/) {
-    AsidePages found = store.read_aside(ask.page);
-    std::erase_if(found.pages,
-                  [&](const AsidePage& aside) { return !may_read(rights.get(), aside.page); });
-    for (AsidePage& page : found.pages) {
-      // These objects are erased, so others learn only that the page reads again.
-      if (page.objects && !sees_objects) page.objects = Page();
-    }
-    return found;
-  });
+  core.sessions.reply_with(
+      requester,
+      [ask, sees_objects, rights = exchange.shared_rights()](Store& store,
+                                                             HostServices* /*unused*/) {
+        AsidePages found = store.read_aside(ask.page);
+        std::erase_if(found.pages,
+                      [&](const AsidePage& aside) { return !may_read(rights.get(), aside.page); });
+        for (AsidePage& page : found.pages) {
+          // These objects are erased, so others learn only that the page reads again.
+          if (page.objects && !sees_objects) page.objects = Page();
+        }
+        return found;
+      },
+      /*weight=*/0);
 }
 
 }  // namespace strake::core

@@ -15,11 +15,13 @@ class RevisionRequests : private Exchange {
 
   void operator()(protocol::ListRevisions /*list*/) {
     core.sessions.reply_to_inquiry(
-        requester, [visible = visible()](Store& store, HostServices* /*unused*/) {
+        requester,
+        [visible = visible()](Store& store, HostServices* /*unused*/) {
           RevisionList known = store.revisions(visible);
           protocol::Revisions list{std::move(known.all), std::move(known.expiries)};
           return list;
-        });
+        },
+        /*weight=*/0);
   }
 
   void operator()(const protocol::JoinRevision& join) {
@@ -59,10 +61,13 @@ class RevisionRequests : private Exchange {
     } else if (core.space.exists(*file)) {
       add_stretches(core.space.extents_of(*file), request.first, comparison);
     }
-    core.sessions.reply_with(
-        requester, [comparison = std::move(comparison)](Store& store, HostServices* /*unused*/) {
+    const std::size_t weight = comparison.stretches.capacity() * sizeof(Comparison::Stretch);
+    core.sessions.reply_in_bulk(
+        requester,
+        [comparison = std::move(comparison)](Store& store, HostServices* /*unused*/) {
           return compare(store, comparison);
-        });
+        },
+        weight);
   }
 
  private:

@@ -84,8 +84,15 @@ coherence::ReplyMaker reply_maker(const Exchange& exchange, protocol::AskOwners 
 
 void answer(const Exchange& exchange, const protocol::RightsRequest& request) {
   if (!exchange.is_administrator()) return exchange.reply(only_administrators());
+  std::size_t weight = 0;
+  if (const auto* grants = std::get_if<protocol::ChangeGrants>(&request)) {
+    weight = encoded_size(grants->change);
+  } else if (std::holds_alternative<protocol::AskOwners>(request)) {
+    weight = std::min<std::size_t>(exchange.core.space.all().size(), extents_of_owners_per_reply) *
+             sizeof(Extent);
+  }
   const auto make = [&](const auto& known) { return reply_maker(exchange, known); };
-  exchange.core.sessions.reply_to_inquiry(exchange.requester, std::visit(make, request));
+  exchange.core.sessions.reply_to_inquiry(exchange.requester, std::visit(make, request), weight);
 }
 
 }  // namespace strake::core

@@ -52,11 +52,13 @@ void answer(const Exchange& exchange, protocol::AskSizes ask) {
     extents.push_back(space[end]);
   }
   const auto next = space.exists(end) ? std::optional(end) : std::nullopt;
-  exchange.core.sessions.reply_with(
+  const std::size_t weight = extents.capacity() * sizeof(Extent);
+  exchange.core.sessions.reply_in_bulk(
       exchange.requester,
       [ask, next, extents = std::move(extents)](Store& store, HostServices* /*unused*/) {
         return protocol::Sizes{add_up(store, ask.first, extents), next};
-      });
+      },
+      weight);
 }
 
 }  // namespace strake::core

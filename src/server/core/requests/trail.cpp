@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "core/requests/requests.hpp"
 #include "model/grant_events.hpp"
 #include "store/trail/search.hpp"
@@ -7,12 +9,47 @@ namespace {
 
 using trail::Item;
 
+// A mirror that is given entries of an earlier history reads their objects in the present one. Its
+// next position has this added to its step, in case the server goes back to the earlier history.
+constexpr std::uint64_t told_by_a_later_history = 1'000'000'000'000;
+
+TrailPosition without_stamp(TrailPosition position) {
+  position.step %= told_by_a_later_history;
+  return position;
+}
+
+TrailPosition stamped(TrailPosition position, std::uint64_t present_history) {
+  if (position.history != present_history) position.step += told_by_a_later_history;
+  return position;
+}
+
+// The trail may no longer have any entry of a history that the database was restored from.
+bool was_trimmed(const TrailPosition& position, Store& store) {
+  const trail::Shelf shelf = store.trail().shelf();
+  const auto is_its = [&](const trail::Volume& it) { return it.name.history == position.history; };
+  if (shelf.volumes.front().name.after.commit == 0 || std::ranges::any_of(shelf.volumes, is_its))
+    return false;
+  const std::vector<RestoreSource> sources = store.accounts().value_or(Accounts()).server.sources;
+  const auto last = std::ranges::find(sources.rbegin(), sources.rend(), position.history,
+                                      &RestoreSource::history);
+  return last != sources.rend() && position.commit <= last->commit;
+}
+
+std::size_t runs_in(const protocol::ListCommits& list) {
+  std::size_t runs = list.files.size();
+  for (const auto& [page, objects] : list.objects)
+    runs += std::max<std::size_t>(objects.ranges().size(), 1);
+  return runs;
+}
+
 // Cuts each entry down to what a request wants, and its account may read.
 class EntryFilter {
  public:
   EntryFilter(protocol::ListCommits list, const Rights* rights, const storage::PageOwners& owners)
       : files_(std::move(list.files)),
         objects_(std::move(list.objects)),
+        most_runs_(list.most_runs.value.value_or(UINT32_MAX)),
+        history_(list.after.history),
         rights_(rights),
         owners_(owners) {
     std::ranges::sort(files_);
@@ -28,6 +65,8 @@ class EntryFilter {
     packed.for_each_item([&](const Item& item) {
       if (item.is_of_objects()) {
         concerned |= take_objects(item, entry.items);
+        if (entry.items.size() > most_runs_)
+          throw TrailGap("a commit changed too much to be listed", packed.mark.in(history_));
       } else if (item.page != 0 && item.page < system_pages) {
         changes_catalogue = true;
         entry.items.push_back(item);
@@ -73,6 +112,8 @@ class EntryFilter {
 
   std::vector<FileId> files_;
   std::vector<protocol::PageObjects> objects_;
+  std::size_t most_runs_;
+  std::uint64_t history_;
   const Rights* rights_;
   const storage::PageOwners& owners_;
 };
@@ -88,29 +129,65 @@ void stop_at_changes_of_rights(const Exchange& exchange, trail::Reader& reader) 
   reader.known_step = accounts.revision - (exchange.core.account_changer.is_changing() ? 1 : 0);
 }
 
+Failure failure_for_gap(const TrailGap& gap) {
+  return {Cause::trail_gap, gap.what(), {}, gap.next().to_string()};
+}
+
 // Leaves `search(Store&)` to a thread that may wait for the disk.
 template <class Search>
-void reply_from_trail(const Exchange& exchange, Search search) {
-  exchange.core.sessions.reply_with(
-      exchange.requester,
-      [search = std::move(search)](Store& store, HostServices* /*unused*/) -> protocol::Reply {
-        try {
-          return search(store);
-        } catch (const TrailGap& gap) {
-          return Failure{Cause::trail_gap, gap.what(), {}, gap.next().to_string()};
-        } catch (const HistoryDiscarded& error) {
-          return Failure{Cause::history_discarded, error.what()};
-        }
-      });
+void reply_from_trail(const Exchange& exchange, const trail::Bounds& bounds, std::size_t weight,
+                      Search search) {
+  auto make = [search = std::move(search)](Store& store,
+                                           HostServices* /*unused*/) -> protocol::Reply {
+    try {
+      return search(store);
+    } catch (const TrailGap& gap) {
+      return failure_for_gap(gap);
+    } catch (const HistoryDiscarded& error) {
+      return Failure{Cause::history_discarded, error.what()};
+    }
+  };
+  Sessions& sessions = exchange.core.sessions;
+  // The trail's ends are in memory.
+  if (bounds.entries == 0)
+    return sessions.reply_to_inquiry(exchange.requester, std::move(make), weight);
+  sessions.reply_in_bulk(exchange.requester, std::move(make), weight);
+}
+
+// As trail::list_after(), for a client.
+trail::Listing list_for_client(Store& store, const trail::Bounds& bounds,
+                               const trail::Reader& reader) {
+  const auto next = [&](const TrailPosition& position) {
+    return reader.crosses_histories ? position : stamped(position, store.history());
+  };
+  try {
+    trail::Listing listing = trail::list_after(store.trail(), bounds, reader);
+    listing.next = next(listing.next);
+    return listing;
+  } catch (const TrailGap& gap) {
+    throw TrailGap(gap.what(), next(gap.next()));
+  } catch (const HistoryDiscarded&) {
+    if (!was_trimmed(bounds.position, store)) throw;
+    const TrailPosition begins = store.trail().status().begins;
+    throw TrailGap(trail::trimmed_message(bounds.position, begins), next(begins));
+  }
 }
 
 }  // namespace
 
 void answer(const Exchange& exchange, protocol::ListCommits& list) {
-  require(list.files.size() + list.objects.size() <= limits::watched,
-          "it asks for the commits to too many files and objects");
+  const std::size_t runs = runs_in(list);
+  require(runs <= limits::watched, "it asks for the commits to too many files and objects");
+  const TrailPosition after = without_stamp(list.after);
+  if (after != list.after && after.history == exchange.core.store.history()) {
+    return exchange.reply(failure_for_gap(
+        {fmt::format("the history that last served this position has been given up, so a mirror "
+                     "must read everything again. Go on from {}",
+                     after.to_string()),
+         after}));
+  }
   const CommitNumber visible = exchange.core.publisher.witness().commit;
-  const trail::Bounds bounds{list.after, std::min(visible, list.through.value_or(visible)),
+  const trail::Bounds bounds{after, std::min(visible, list.through.value_or(visible)),
                              list.entries};
   const bool wants_all = list.files.empty() && list.objects.empty();
   trail::Reader reader{.steps = exchange.is_administrator() && wants_all,
@@ -122,18 +199,22 @@ void answer(const Exchange& exchange, protocol::ListCommits& list) {
           Failure{Cause::unavailable, "the account is losing a right; try again"});
     stop_at_changes_of_rights(exchange, reader);
   }
-  reply_from_trail(exchange, [bounds, list = std::move(list), rights = exchange.shared_rights(),
-                              reader = std::move(reader)](Store& store) {
-    const EntryFilter filter(list, rights.get(), store.owners());
-    trail::Reader selective = reader;
-    selective.select = std::cref(filter);
-    return trail::list_after(store.trail(), bounds, selective);
-  });
+  const std::size_t weight =
+      list.objects.capacity() * sizeof(protocol::PageObjects) + runs * sizeof(ObjectSet::Range);
+  reply_from_trail(exchange, bounds, weight,
+                   [bounds, list = std::move(list), rights = exchange.shared_rights(),
+                    reader = std::move(reader)](Store& store) {
+                     const EntryFilter filter(list, rights.get(), store.owners());
+                     trail::Reader selective = reader;
+                     selective.select = std::cref(filter);
+                     return list_for_client(store, bounds, selective);
+                   });
 }
 
 void answer(const Exchange& exchange, const protocol::ListChanges& list) {
-  const trail::Bounds bounds{list.before, exchange.core.publisher.witness().commit, list.entries};
-  reply_from_trail(exchange, [bounds, id = list.object](Store& store) {
+  const trail::Bounds bounds{without_stamp(list.before), exchange.core.publisher.witness().commit,
+                             list.entries};
+  reply_from_trail(exchange, bounds, 0, [bounds, id = list.object](Store& store) {
     trail::Listing listing = trail::list_changes(store.trail(), bounds, id);
     const std::optional<FileId> own = store.owners().file_of(page_of(id));
     for (trail::Entry& entry : listing.entries)

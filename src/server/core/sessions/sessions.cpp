@@ -73,13 +73,30 @@ void Sessions::reply(Requester requester, protocol::Reply reply) {
   }
 }
 
-void Sessions::reply_with(Requester requester, decltype(coherence::PendingReply::work) work) {
-  post(requester.session, {.request = requester.request, .work = std::move(work)});
+void Sessions::reply_with(Requester requester, coherence::Gathering gathering) {
+  post(requester.session, {.request = requester.request, .work = std::move(gathering)});
 }
 
-void Sessions::reply_to_inquiry(Requester requester, coherence::ReplyMaker reply_maker) {
+void Sessions::reply_with(Requester requester, coherence::ReplyMaker reply_maker,
+                          std::size_t weight) {
   post(requester.session,
-       {.request = requester.request, .work = std::move(reply_maker), .inquiry = true});
+       {.request = requester.request, .work = std::move(reply_maker), .weight = weight});
+}
+
+void Sessions::reply_in_bulk(Requester requester, coherence::ReplyMaker reply_maker,
+                             std::size_t weight) {
+  post(requester.session, {.request = requester.request,
+                           .work = std::move(reply_maker),
+                           .bulk = true,
+                           .weight = weight});
+}
+
+void Sessions::reply_to_inquiry(Requester requester, coherence::ReplyMaker reply_maker,
+                                std::size_t weight) {
+  post(requester.session, {.request = requester.request,
+                           .work = std::move(reply_maker),
+                           .inquiry = true,
+                           .weight = weight});
 }
 
 void Sessions::post(SessionId id, coherence::PendingReply pending_reply) {

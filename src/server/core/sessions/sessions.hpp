@@ -45,9 +45,13 @@ class Sessions {
 
   void reply(Requester requester, protocol::Reply reply);
   // Leaves the reply to be made outside the core.
-  void reply_with(Requester requester, decltype(coherence::PendingReply::work) work);
+  void reply_with(Requester requester, coherence::Gathering gathering);
+  // Likewise. `weight` is about how many bytes the maker keeps, besides a few words.
+  void reply_with(Requester requester, coherence::ReplyMaker reply_maker, std::size_t weight);
+  // Likewise, for one that may read much, and so gives way as a scan does.
+  void reply_in_bulk(Requester requester, coherence::ReplyMaker reply_maker, std::size_t weight);
   // Likewise, for a question that must be answered however busy the disk is with pages.
-  void reply_to_inquiry(Requester requester, coherence::ReplyMaker reply_maker);
+  void reply_to_inquiry(Requester requester, coherence::ReplyMaker reply_maker, std::size_t weight);
   // Has the session respond once the present event is over.
   void wake(const Session& session);
   // Those that `event` wakes go before those that have been woken already.

@@ -11,6 +11,8 @@ constexpr std::size_t inquiry_threads = 16;
 constexpr std::size_t old_view_threads = 16;
 constexpr std::size_t fewest_bulk_threads = 4;
 constexpr std::size_t packing_threads = 2;  // They never wait, and have a budget of one CPU.
+// One that names no pages, such as a listing of the trail, reads about this much.
+constexpr std::size_t pages_like_a_bulk_reply = 256;
 constexpr Duration between_samples = std::chrono::seconds(1);
 
 }  // namespace
@@ -31,7 +33,7 @@ void Readers::post(serving::Job job) {
   if (bulk || (shared->kind == Kind::fetch && is_old(shared->state))) {
     const Time due = ViewPace::due_for(std::max<std::size_t>(shared->pages, 1), bulk);
     return post(bulk ? bulk_ : old_, shared, [this, due](const Read& read, Pages pages) {
-      pace_.take_turn(read, pages.size(), due);
+      pace_.take_turn(read, pages.empty() ? pages_like_a_bulk_reply : pages.size(), due);
     });
   }
   post(shared->kind == Kind::inquiry ? inquiries_ : urgent_, shared,

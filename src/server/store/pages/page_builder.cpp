@@ -393,6 +393,7 @@ bool PageBuilder::refresh_postponed() {
     };
     PageReport& report = *pages.at(image.id);
     note_shapes(image.page, report);
+    if (image.id == check_out_page && image.page.whole()) report.check_outs = image.page;
     report.finding = image.page.whole() ? if_whole
                      : fails_alone()    ? Finding::damaged
                                         : Finding::disk_failed;

@@ -10,7 +10,7 @@
 namespace strake::trail {
 namespace {
 
-constexpr std::size_t most_bytes_scanned = 8 << 20;
+constexpr std::size_t most_bytes_scanned = 2 << 20;
 constexpr std::size_t most_bytes_listed = 256 << 10;
 constexpr std::size_t most_stretches_searched = 256;
 
@@ -56,11 +56,7 @@ class Search {
   }
 
   [[noreturn]] void report_trimmed(const TrailPosition& position) const {
-    throw TrailGap(
-        fmt::format("the trail no longer goes back to {}: it begins after {}. Go on from "
-                    "there, and raise `trail-limit` or `trail-days` to keep more",
-                    position.to_string(), listing_.begins.to_string()),
-        listing_.begins);
+    throw TrailGap(trimmed_message(position, listing_.begins), listing_.begins);
   }
 
   // Returns only if there are entries to give first.
@@ -354,6 +350,13 @@ class BackwardSearch : Search {
 };
 
 }  // namespace
+
+std::string trimmed_message(const TrailPosition& wanted, const TrailPosition& begins) {
+  return fmt::format(
+      "the trail no longer goes back to {}: it begins after {}. Go on from "
+      "there, and raise `trail-limit` or `trail-days` to keep more",
+      wanted.to_string(), begins.to_string());
+}
 
 Listing list_after(Trail& trail, const Bounds& bounds, const Reader& reader) {
   return ForwardSearch(trail, bounds, reader).run();

@@ -31,6 +31,8 @@ struct Reader {
   std::uint64_t known_step = 0;
 };
 
+[[nodiscard]] std::string trimmed_message(const TrailPosition& wanted, const TrailPosition& begins);
+
 // What follows the position, oldest first. All of one listing is of one history.
 [[nodiscard]] Listing list_after(Trail& trail, const Bounds& bounds, const Reader& reader);
 

@@ -29,6 +29,31 @@ void attach_indexes(Volume& volume, IndexesByVolume& found, std::vector<std::str
 
 }  // namespace
 
+Trail::~Trail() {
+  if (!shared_ || !retry_save_at_) return;
+  const MutexLock lock(mutex_);
+  end_block();
+  shared_->volumes = std::move(volumes_);
+}
+
+void Trail::take_unsaved(std::uint64_t history, Mark replayed) {
+  std::vector<Volume> earlier = std::exchange(shared_->volumes, {});
+  const auto is_last_file = [&](const Volume& volume) STRAKE_REQUIRES(mutex_) {
+    return volume.name.id == volumes_.back().name.id;
+  };
+  // Otherwise the files are a copy of another member's.
+  if (!volumes_.empty() && std::ranges::none_of(earlier, is_last_file)) return;
+  for (Volume& volume : earlier) {
+    if (volume.name.history != history || volume.unsaved.empty()) continue;
+    const Mark after = volume.unsaved.front().after;
+    if (after >= replayed) continue;
+    shelve({{0, Kind::entries, history, after, volume.name.begun, disk_.random()},
+            0,
+            std::move(volume.unsaved)});
+    retry_save_at_ = disk_.steady_now();
+  }
+}
+
 void Trail::find_files() {
   std::vector<Volume> volumes;
   IndexesByVolume indexes;
@@ -81,8 +106,10 @@ void Trail::open(std::uint64_t history, Mark replayed, bool adopted) {
     begin_volume(Kind::opens_history, history, last->after == replayed ? replayed : Mark());
   } else if (last && adopted) {
     history = last->history;
-  } else if (last && last->history != history) {  // Those two are lost, or found no room.
+  } else if (last && last->history != history) {  // Those two are lost.
     begin_history(replayed.in(history));
+  } else if (shared_) {
+    take_unsaved(history, replayed);
   }
   begin_volume(Kind::entries, history, replayed);
 }

@@ -31,7 +31,12 @@ class Trail {
   };
 
   Trail(Disk& disk, const TrailOptions& options) : disk_(disk), options_(options) {}
+  Trail(const Trail&) = delete;
+  Trail& operator=(const Trail&) = delete;
+  ~Trail();
 
+  // Before open(). See AsMember::unsaved_trail.
+  void share_unsaved(std::shared_ptr<Shelf> shared) { shared_ = std::move(shared); }
   // Finds the files, and changes none. Entries up to `replayed` will not be added again. If the
   // folder has just been `adopted`, all of its log is of the earlier history, and stays so.
   void open(std::uint64_t history, Mark replayed, bool adopted = false);
@@ -70,6 +75,7 @@ class Trail {
   using Kind = VolumeName::Kind;
 
   void find_files();
+  void take_unsaved(std::uint64_t history, Mark replayed) STRAKE_REQUIRES(mutex_);
   void shelve(Volume volume) STRAKE_REQUIRES(mutex_);
   void begin_volume(Kind kind, std::uint64_t history, Mark after) STRAKE_REQUIRES(mutex_);
   void begin_history(TrailPosition position) STRAKE_REQUIRES(mutex_);
@@ -96,6 +102,7 @@ class Trail {
 
   Disk& disk_;
   TrailOptions options_;
+  std::shared_ptr<Shelf> shared_;
 
   EntryPacker packer_;                 // For the thread that adds.
   std::optional<Time> retry_save_at_;  // For the one that saves, after a lack of room.

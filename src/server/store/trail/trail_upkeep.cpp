@@ -28,7 +28,10 @@ bool Trail::save() {
   std::vector<Volume> waiting;
   std::ranges::copy_if(volumes_, std::back_inserter(waiting), needs_saving);
   lock.unlock();
-  if (std::ranges::all_of(waiting, [this](const Volume& volume) { return save(volume); })) {
+  // Those that part two histories are empty, and are made even if an earlier one has no room.
+  bool all_saved = true;
+  for (const Volume& volume : waiting) all_saved &= save(volume);
+  if (all_saved) {
     retry_save_at_.reset();
     return true;
   }
@@ -52,7 +55,9 @@ bool Trail::save(const Volume& volume) {
       saved = 0;
     }
     const MutexLock lock(mutex_);
-    name.number = ++last_number_;
+    const bool has_reserved = name.number == 0 && volume.reserved_number != 0;
+    name.number = has_reserved ? volume.reserved_number : ++last_number_;
+    if (Volume* own = find(volume.name.id)) own->reserved_number = name.number;
   }
   // Room is taken ahead, so that the entries in memory can be saved when the disk fills.
   const std::uint64_t size = (saved + volume.unsaved.size()) * block_size;
