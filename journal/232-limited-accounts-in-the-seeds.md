@@ -26,15 +26,16 @@ An administrator grants, ungrants and changes a group, through the core's own en
 
 Those count each seed's first three complaints. With only the library's fix for VG2, the second row fell to none of 300 seeds, and the first remained in 15. With `PageSource::find` made to ignore rights, 293 of 300 reported a forbidden page.
 
-**With the fixes,** 7,660 fresh seeds with limited accounts found nothing in the product.
+**With the fixes,** 11,760 fresh seeds with limited accounts found nothing in the product.
 
 | Mode | Seeds |
 |---|---|
-| One server | 3,100 |
-| `--archive` | 1,100 |
-| `--cluster` | 2,400, of which over 1,900 read from standbys |
-| `--cluster --archive` | 1,060 |
+| One server | 5,600 |
+| `--archive` | 1,400 |
+| `--cluster` | 3,400, of which over 2,900 read from standbys |
+| `--cluster --archive` | 1,360 |
 
-One failed, 15007485, by a fault of the new workload. An edit was given the `ClaimLost` of another thread's claim, and did not record that, so the checker took that thread's later save for one that had not been told.
+Two failed, both by a fault of the new workload, whose own edits can be given the `ClaimLost` of another thread's claim. In 15007485 it did not record that, so the checker took that thread's later save
+for one that had not been told. In 25002232 it recorded "may have changed" as "has changed". It now records these as the usual worker does, and each seed passed with the same schedule.
 
 **Not covered.** These processes make no revisions, read none and follow no trail. `tests/rules/changing_rights_test.cpp` and `limited_mirror_test.cpp` script those.

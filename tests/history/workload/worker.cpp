@@ -33,8 +33,7 @@ bool Worker::step() {
       world_.record(Obstruction{world_.machine, *holder, begin, world_.now()});
     }
   } catch (const ClaimLost& error) {
-    world_.record(Refusal{world_.machine, world_.process, error.object(), begin, world_.now(),
-                          is_certain(error)});
+    note_refusal(error, begin);
   } catch (const OutcomeUnknown& error) {
     if (error.id() != offered_) {
       world_.record(Complaint{fmt::format("process {} was given the id {}, which is not its own",
@@ -47,6 +46,11 @@ bool Worker::step() {
     }
   }
   return false;
+}
+
+void Worker::note_refusal(const ClaimLost& error, Duration begin) const {
+  world_.record(Refusal{world_.machine, world_.process, error.object(), begin, world_.now(),
+                        is_certain(error)});
 }
 
 void Worker::populate() {

@@ -26,6 +26,8 @@ class Worker {
   // Runs one transaction, claim or question. False if it failed in a way that a fault or a
   // conflict excuses. Any other error is recorded as a Complaint.
   bool step();
+  // Every ClaimLost that its process gets must be recorded, even by an update of the caller's own.
+  void note_refusal(const ClaimLost& error, Duration begin) const;
 
   // These throw if they fail.
   void populate();

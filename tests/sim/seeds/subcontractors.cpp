@@ -59,8 +59,7 @@ class Subcontractors::Hand {
   } catch (const Claimed&) {
     return;
   } catch (const ClaimLost& error) {  // It is the news of another thread's claim.
-    world_.record(
-        history::Refusal{world_.machine, world_.process, error.object(), began_, world_.now()});
+    worker_.note_refusal(error, began_);
   } catch (const OutcomeUnknown&) {
     return;  // The auditor asks.
   } catch (const Error& error) {
