@@ -44,7 +44,7 @@ def test_and_the_member_is_then_started():
         killer = Fault("killed", next(flushes)).begin().launcher
         assert cli("cluster", "force", only.folder, launcher=killer).returncode == -signal.SIGKILL
     only.start()
-    assert within(HANG_TIME, lambda: "in doubt" in only.log())
+    assert within(HANG_TIME, lambda: b"has served" in (only.folder / "member").read_bytes())
     only.stop()
     require("may lack commits" in cli("verify", only.folder).stderr, "a doubt that lasts")
     succeed(cli("cluster", "force", only.folder))
