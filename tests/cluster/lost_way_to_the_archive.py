@@ -74,9 +74,35 @@ def test_a_standby_marks_one_that_the_cluster_has_left():
     assert restore("restored").returncode == INCOMPLETE
 
 
-def test_a_cluster_that_requires_the_archive_confirms_no_commit_that_was_under_way():
+def test_a_skip_holds_in_a_cluster_whose_required_archive_can_only_be_read():
     cluster, faults = with_a_faulty_primary("--archive-required")
-    transaction = None
+    for fault in faults.values():
+        fault.begin()
+    cluster.cli("put", "part", input="held", timeout=2)
+    for machine in cluster.machines:
+        succeed(cli("archive", "skip", machine.folder))
+
+    def is_skipped(machine):
+        return (machine.folder / "archive-link").read_text().endswith("skipped")
+
+    def saves():
+        """A standby that has since taken over may need to be told again."""
+        succeed(cli("archive", "skip", (primary := cluster.primary()).folder))
+        saved = cluster.cli("put", "part", input="confirmed", timeout=5).returncode == 0
+        is_kept = not within(1.5, lambda: not is_skipped(primary))
+        return saved and is_kept
+
+    assert within(HANG_TIME, saves)
+    for fault in faults.values():
+        fault.end()
+    assert within(HANG_TIME, lambda: not any(map(is_skipped, cluster.machines)))
+
+
+def save_as_it_freezes(cluster, faults):
+    """Gives the id of the commit in doubt, or nothing if a failover came before it."""
+    for fault in faults.values():
+        fault.begin().end()
+    cluster.put("part", "old")
     try:
         with cluster.connect(timeout=2).begin() as tx:
             tx.write(tx.lookup("part"), b"held")
@@ -84,10 +110,17 @@ def test_a_cluster_that_requires_the_archive_confirms_no_commit_that_was_under_w
                 fault.begin()
             tx.commit()
     except strake.OutcomeUnknown as doubt:
-        transaction = doubt.id
+        return doubt.id
     except (strake.Unavailable, strake.Conflict):
-        return  # A failover came first, and nothing was under way.
-    assert transaction, "a commit was confirmed without the archive"
+        return None
+    raise AssertionError("a commit was confirmed without the archive")
+
+
+def test_a_cluster_that_requires_the_archive_confirms_no_commit_that_was_under_way():
+    cluster, faults = with_a_faulty_primary("--archive-required")
+    attempts = (save_as_it_freezes(cluster, faults) for _ in range(10))
+    transaction = next(filter(None, attempts), None)
+    assert transaction, "no commit came to be in doubt"
     cluster.primary().kill()
     asked = cluster.cli("outcome", transaction, timeout=4)
     assert asked.returncode == UNAVAILABLE or "aborted" in asked.stdout, asked

@@ -1,9 +1,23 @@
 """A single server confirms no commit without its archive, unless an operator has said so."""
 
+import os
 from pathlib import Path
 
 import strake
-from harness import HANG_TIME, UNAVAILABLE, Fault, Server, cli, fill, small_disk, succeed, within
+from harness import (
+    HANG_TIME,
+    MIB,
+    UNAVAILABLE,
+    Fault,
+    Server,
+    cli,
+    fill,
+    make_objects,
+    mount,
+    small_disk,
+    succeed,
+    within,
+)
 from operating import archived, part_in, put, restore
 
 
@@ -21,23 +35,35 @@ def try_to_put(server, value):
     return server.cli("put", "part", "--timeout", 3, input=value)
 
 
-def save_in_doubt(server):
-    """Saves with the archive broken, and returns the id."""
-    try:
-        with server.connect(timeout=2).begin() as tx:
-            tx.write(tx.lookup("part"), b"held")
-            tx.commit()
-    except strake.OutcomeUnknown as doubt:
-        return doubt.id
-    raise AssertionError("a commit was confirmed without the archive")
+def save_in_doubt(server, fault):
+    """Begins the fault just before a commit, and returns its id."""
+    for _ in range(10):
+        server.await_health()
+        try:
+            with server.connect(timeout=2).begin() as tx:
+                tx.write(tx.lookup("part"), b"held")
+                fault.begin()
+                tx.commit()
+        except strake.OutcomeUnknown as doubt:
+            return doubt.id
+        except (strake.Unavailable, strake.Conflict):  # A stall, or the fault, came first.
+            fault.begin().end()
+        else:
+            raise AssertionError("a commit was confirmed without the archive")
+    raise AssertionError("no commit came to be in doubt")
 
 
 def hung_with_a_commit_in_doubt():
     fault = Fault("freeze", "/archive/")
     server = archived(launcher=fault.launcher)
     server.account("leaver", "read-write")
-    fault.begin()
-    return server, save_in_doubt(server), fault
+    return server, save_in_doubt(server, fault), fault
+
+
+def skip_and_put(server):
+    """A skip ends at once if the archive is level."""
+    succeed(cli("archive", "skip", server.folder))
+    return try_to_put(server, "skipped").returncode == 0
 
 
 def outcome(server, transaction, timeout=HANG_TIME):
@@ -73,6 +99,47 @@ def test_a_restart_does_not_confirm_what_the_archive_lacks():
     server.kill()
     succeed(restore("restored"))
     assert part_in("restored") == "held"
+
+
+def test_an_end_that_could_not_be_flushed_confirms_nothing():
+    fault = Fault("no-room-to-force", ".end")
+    server = archived(launcher=fault.launcher)
+    transaction = save_in_doubt(server, fault)
+    assert within(HANG_TIME, lambda: succeed(server.cli("get", "part")) == "held")
+    assert outcome(server, transaction, timeout=2).returncode == UNAVAILABLE
+    fault.end()
+    assert succeed(outcome(server, transaction)).startswith("committed")
+
+
+def test_a_restart_does_not_end_a_skip_before_the_archive_has_caught_up():
+    disk = mount("archive", "-t", "tmpfs", "-o", "size=64m", "small")
+    server = archived()
+    fill(disk)
+    assert within(HANG_TIME, lambda: skip_and_put(server) and "stuck" in server.health())
+    succeed(cli("archive", "skip", server.folder))
+    with server.connect() as db:
+        for file in range(6):
+            make_objects(db, 5, os.urandom(MIB), file=str(file))
+    server.kill()
+    filler = disk / "filler"
+    os.truncate(filler, filler.stat().st_size - 14 * MIB)  # For a part of the backlog.
+    server.start()
+    server.await_health("stuck")
+    put(server, "confirmed")
+
+
+def test_a_full_archive_stops_saves_until_it_has_room_and_then_restores_them_all():
+    disk = mount("archive", "-t", "tmpfs", "-o", "size=64m", "small")
+    server = archived()
+    fill(disk)
+    assert try_to_put(server, "x" * 100_000).returncode != 0
+    server.await_health("commits are refused")
+    assert try_to_put(server, "refused").returncode == UNAVAILABLE
+    (disk / "filler").unlink()
+    assert within(HANG_TIME, lambda: try_to_put(server, "confirmed").returncode == 0)
+    server.kill()
+    succeed(restore("restored"))
+    assert part_in("restored") == "confirmed"
 
 
 def test_accounts_and_the_archive_can_be_changed_while_it_hangs():

@@ -73,6 +73,20 @@ TEST(LogTail, GivesEveryCommitWholeAcrossPowerLosses) {
   }
 }
 
+TEST(LogTail, KeepsLogPastItsLimitForAFollowerThatIsRequired) {
+  for (const bool required : {false, true}) {
+    Rig rig(1, keeping(64 << 10));
+    Follower follower;
+    follower.follow(*rig.store);
+    rig.store->tail().require_follower(required);
+    rig.churn(1000);
+    rig.flush_all();
+    while (follower.follow(*rig.store)) {
+    }
+    EXPECT_EQ(follower.gaps == 0, required);
+  }
+}
+
 class FedFollower : public testing::Test {
  protected:
   using Kind = SimDisk::Operation::Kind;

@@ -58,14 +58,11 @@ ArchiveLink read_link(const Directory& database) {
 }
 
 void link_archive(const Directory& database, const std::filesystem::path& folder) {
-  const std::string text = link_prefix(database) + folder.string() + '\0' +
-                           std::filesystem::absolute(database.path()).string();
+  std::string text = link_prefix(database) + folder.string() + '\0' +
+                     std::filesystem::absolute(database.path()).string();
   const std::string found = readable_link_text(database);
-  if (found == text) return;
-  if (found != text + std::string(skipped)) return replace_file(database, archive_link_file, text);
-  const PrivateFile link(database, archive_link_file, O_WRONLY);
-  link.truncate(text.size());
-  link.force();
+  if (found.ends_with(skipped)) text += skipped;
+  if (found != text) replace_file(database, archive_link_file, text);
 }
 
 void check_link(const Directory& database) { std::ignore = link_text(database); }
@@ -91,6 +88,14 @@ void skip_archive(const Directory& database) {
     link.write(skipped, text.size());
     link.force();
   }
+}
+
+void end_skip(const Directory& database) {
+  const std::string text = readable_link_text(database);
+  if (!text.ends_with(skipped)) return;
+  const PrivateFile link(database, archive_link_file, O_WRONLY);
+  link.truncate(text.size() - skipped.size());
+  link.force();
 }
 
 bool is_archive_skipped(const Directory& database) {

@@ -26,8 +26,9 @@ void check_link(const Directory& database);
 // Throws unless a command may write to the archive, which it may not for a copy of a database.
 void require_own_link(const Directory& database);
 
-// An operator's word that no start need wait, until the archive is linked again.
+// An operator's word that no start or commit need wait, and its end. Both work on a full disk.
 void skip_archive(const Directory& database);
+void end_skip(const Directory& database);
 [[nodiscard]] bool is_archive_skipped(const Directory& database);
 
 // Those that the database has left, or is about to, and that may not know it.

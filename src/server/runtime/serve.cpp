@@ -228,14 +228,16 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
     mark_if_behind(folder, alarm);  // The archive may have shown it, and then nobody is served.
     alarm.rethrow_if_sounded();
     if (archive) mark_what_archive_lacks(server_health.archive(), *archive, store);
+    // Before the store's threads, which might let go of log that a required archive lacks.
+    ArchiveSteward steward(
+        choice, archive,
+        {options.archive_required.value_or(archive.has_value()), folder.directory(), &store.tail()},
+        server_health, [&] { context.stop(); });
     const Lineage lineage = lineage_of(folder.directory());
     std::optional<AnchorKeeper::Running> anchoring;  // It outlasts the last commit.
     Engine engine(folder, lineage, store, options.store, worker_count(), health, anchor, alarm);
-    const ArchiveSteward::Rule rule{options.archive_required.value_or(archive.has_value()),
-                                    folder.directory(), &store.tail()};
     AccountService account_service(folder, store, std::move(accounts), engine.host(), server_health,
-                                   {choice, archive, rule, server_health, [&] { context.stop(); }},
-                                   alarm);
+                                   std::move(steward), alarm);
     const Monitor monitor(options.metrics,
                           [&] { return engine.host().status(std::chrono::seconds(3)); });
     server_health.on_monitor(monitor.address().to_string());

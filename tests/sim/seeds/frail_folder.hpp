@@ -32,7 +32,7 @@ class FrailFolder {
   // For the program's calls. They say whether the operation works.
   bool on_write(int descriptor, std::uint64_t offset, std::uint64_t size);
   bool on_force(int descriptor);
-  bool on_read() { return inspecting_ || !before_read || !before_read(); }
+  [[nodiscard]] bool on_read() const { return inspecting_ || !before_read || !before_read(); }
   static inline FrailFolder* current = nullptr;  // NOLINT: those calls have no other way to it.
 
  private:

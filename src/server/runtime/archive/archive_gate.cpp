@@ -269,7 +269,7 @@ void ArchiveGate::on_attempt(CommitNumber through) {
 void ArchiveGate::on_archived(CommitNumber through, std::uint64_t revision, bool quick) {
   const MutexLock lock(mutex_);
   archived_ = status_.through = through;
-  on_found(through);
+  stored_ = std::max(stored_.load(), through);
   archived_revision_ = revision;
   heard_ = now();
   end_problem(stuck_, "the archive is being written again");

@@ -82,8 +82,6 @@ class ArchiveGate final : public storage::LogTail::Listener {
   [[nodiscard]] std::optional<CommitNumber> take_new_backup();
   void on_backup_noted(CommitNumber commit);
   void on_reached(std::uint64_t identity) { reached_ = identity; }
-  // The archive has this commit, even if it cannot be written.
-  void on_found(CommitNumber through) { stored_ = std::max(stored_.load(), through); }
   // Whether a later commit than this has stopped waiting.
   [[nodiscard]] bool has_let_past(CommitNumber commit);
   // The archive may come to have this commit, even if its write fails.
@@ -121,7 +119,7 @@ class ArchiveGate final : public storage::LogTail::Listener {
   Clock real_clock_;
   Clock& clock_;
   std::atomic<std::uint64_t> reached_ = 0;
-  std::atomic<CommitNumber> stored_ = 0;
+  std::atomic<CommitNumber> stored_ = 0;  // Only what this run has flushed counts.
   Mutex mutex_;
   bool open_ STRAKE_GUARDED_BY(mutex_) = false;
   bool closed_ STRAKE_GUARDED_BY(mutex_) = false;

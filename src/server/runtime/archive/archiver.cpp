@@ -107,6 +107,8 @@ void Archiver::catch_up(bool last) {
     }
     if (setup_.tail_bytes > 0 && !more) writer_->use_tail(setup_.tail_bytes);
     const bool surveying = survey_if_due(last);
+    may_be_skipped_ |= surveying;
+    if (!more) end_skip_if_level();
     gate_.on_reached(place_.identity);
     gate_.on_archived(*writer_->through(), writer_->revision(),
                       !more && gate_.now() - began < quick_write);
@@ -114,6 +116,13 @@ void Archiver::catch_up(bool last) {
     // A backup is noted between passes, and under load the log may never end.
     if (gate_.backup() && !unsurveyed_backup_ && !surveyor_.is_busy() && !surveying && !last) break;
   }
+}
+
+void Archiver::end_skip_if_level() try {
+  if (!may_be_skipped_ || gate_.has_let_past(writer_->through().value())) return;
+  may_be_skipped_ = false;
+  end_skip(setup_.database);
+} catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): it tries again after the next survey.
 }
 
 void Archiver::halt(const ForeignArchive& proof) {
@@ -169,7 +178,6 @@ void Archiver::open() {
   if (found) {
     require_confirmed_commits(*found, source_.history, source_.epochs);
     require_confirmed_accounts(*found, newest_accounts_);
-    if (const auto end = readable_end(*found)) gate_.on_found(end->through.number);
     const bool waits = std::exchange(starting_, false) && !succeeds;
     passed_.look(*found, source_.history, source_.epochs, newest_accounts_,
                  waits ? passed_files_wait : Duration());
@@ -354,10 +362,7 @@ std::optional<std::string> Archiver::try_to_save() {
   try {
     if (state_ != saved_) state_->write(setup_.database);
     saved_ = state_;
-    if (!writer_ || !writer_->current_file()) return std::nullopt;
-    // It has accepted this database. The link ends `archive skip`, so for that it must be level
-    // too.
-    if (!gate_.has_let_past(*writer_->through()) || !is_archive_skipped(setup_.database)) {
+    if (writer_ && writer_->current_file()) {  // It has accepted this database.
       link_archive(setup_.database, place_.path / history_folder_name(source_.history));
     }
     return std::nullopt;

@@ -47,6 +47,7 @@ class Archiver {
   void keep_copying();
   [[nodiscard]] bool try_to_catch_up(bool last);
   void catch_up(bool last);
+  void end_skip_if_level();
   void halt(const ForeignArchive& proof);
   void note_backup(CommitNumber commit);
   void load_state();
@@ -92,6 +93,7 @@ class Archiver {
   Survey next_survey_ = Survey::when_due;
   std::optional<CommitNumber> unsurveyed_backup_;
   bool has_opened_ = false;
+  bool may_be_skipped_ = true;  // It looks only once for each survey.
 
   // It is odd while the writer may be beginning a file.
   std::atomic<std::uint64_t> writes_ = 0;

@@ -24,6 +24,12 @@ void try_to_link(const Folder& folder, const Directory& archive, std::uint64_t h
   }
 }
 
+// For a standby. A primary's archiver does it, once it has caught up.
+void try_to_end_skip(const Folder& folder) try {
+  end_skip(folder.directory());
+} catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the next look tries again.
+}
+
 // A restore then warns, unless it gets that far.
 void mark_as_lacking(const Directory& folder, const ArchiveMark& lacked) {
   if (!ArchiveMark::read(folder).covers(lacked)) lacked.write(folder);
@@ -72,7 +78,7 @@ std::string why_apart(const ArchivePlace& place) {
 
 ArchiveLookout::Sighting ArchiveLookout::look(const ArchivePlace& place, const Folder& folder,
                                               std::uint64_t history, std::optional<LogOutline> log,
-                                              const ArchiveMark& lacked) {
+                                              const ArchiveMark& lacked, bool primary_writes) {
   try {
     require_no_other_archive(place, folder);
     if (!log && place.is_new()) return {};
@@ -82,7 +88,9 @@ ArchiveLookout::Sighting ArchiveLookout::look(const ArchivePlace& place, const F
             : open_archive(place);
     if (!archive || place.is_new()) return {.verdict = verdict};
     try_to_link(folder, *archive, history);
-    return {.verdict = verdict, .has_writer = look_for_writer(*archive, history, lacked)};
+    const bool is_written = look_for_writer(*archive, history, lacked);
+    if (is_written && primary_writes) try_to_end_skip(folder);
+    return {.verdict = verdict, .has_writer = is_written};
   } catch (const ForeignArchive&) {
     return {.verdict = Verdict::ahead};
   } catch (const WrongFolder& refusal) {
@@ -132,7 +140,8 @@ void ArchiveLookout::advance(const cluster::Status& status, const cluster::Addre
     if (comparison_ == Comparison::told) comparison_ = Comparison::looking;
     look_.emplace("strake-lookout",
                   std::bind_front(look, *place, folder_, choice_->history(), std::move(log),
-                                  sharing_ == Sharing::apart ? primarys_ : ArchiveMark()));
+                                  sharing_ == Sharing::apart ? primarys_ : ArchiveMark(),
+                                  comparison_ != Comparison::none));
   }
 }
 

@@ -57,7 +57,8 @@ class ArchiveLookout {
   };
 
   static Sighting look(const ArchivePlace& place, const Folder& folder, std::uint64_t history,
-                       std::optional<LogOutline> log, const ArchiveMark& lacked);
+                       std::optional<LogOutline> log, const ArchiveMark& lacked,
+                       bool primary_writes);
   void take(const Sighting& sighting, bool log_is_current);
   void follow(const std::optional<cluster::Address>& primary, const cluster::Address& self);
   void compare(const Sighting& sighting);

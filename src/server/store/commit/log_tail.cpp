@@ -227,7 +227,9 @@ ReplayPoint LogTail::releasable(const ReplayPoint& cleaned, bool scarce) {
   const bool holds_a_file =
       held_.resume.address < round_down(cleaned.resume.address, identity_.segment_bytes);
   if (scarce && holds_a_file && !pressure_) pressure_ = {now, cleaned.resume.address};
-  const bool over_limit = std::min(held, excess(cleaned.resume.address, followed_before_)) > limit_;
+  // While it is required, only the commits that were under way can add to what it holds.
+  const bool over_limit = !requires_follower_ &&
+                          std::min(held, excess(cleaned.resume.address, followed_before_)) > limit_;
   if (over_limit || (scarce && pressure_ && now - pressure_->since > longest_stall)) {
     held_ = cleaned;
     left_behind_ = true;
