@@ -11,6 +11,8 @@
 
 Refusing to restore beside a running server was the other way. It would miss a server that is started again during or after the restore, and the manual's own example restores like that.
 
-**Tests.** `Takeover.IsRefusedToARestoreThatItsSourceHasCommittedPast`, `IsRefusedToARestoreThatLacksALaterRevocationThoughItStoppedEarly` and `WithNoArchiveIsRefusedByTheMachineThatServedTheSourceSince`. Each fails with the program of 0.5.0.
+A second test (WF1) found that the first fix read only the archive's end. A source that went on beside a full archive shows only in its mark, which now counts too.
+
+**Tests.** `Takeover.IsRefusedToARestoreThatOnlyTheMarkShowsToBeBehind` fails without that. `Takeover.IsRefusedToARestoreThatItsSourceHasCommittedPast`, `IsRefusedToARestoreThatLacksALaterRevocationThoughItStoppedEarly` and `WithNoArchiveIsRefusedByTheMachineThatServedTheSourceSince`. Each fails with the program of 0.5.0.
 
 **Cost.** One more small file, which earlier releases ignore. With no archive, only a restore on the source's own machine is protected.

@@ -1,4 +1,5 @@
 // An archive has one live history of each database.
+#include "archive/mark.hpp"
 #include "operations/accounts_fixture.hpp"
 #include "operations/archive_fixture.hpp"
 
@@ -326,6 +327,19 @@ TEST_F(Takeover, IsRefusedToARestoreThatItsSourceHasCommittedPast) {
   server.stop();
   ASSERT_THAT(run_strake({"adopt", later.folder(), "--new-history"}), succeeds());
   EXPECT_NO_THROW(serve_later());
+}
+
+TEST_F(Takeover, IsRefusedToARestoreThatOnlyTheMarkShowsToBeBehind) {
+  const CommitNumber last = status().at("commit");
+  server.stop();
+  restore_later();
+  ArchiveMark{.commit = last + 1}.write(Directory(earlier_archive));
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(later, halted, "since the restore"));
+
+  fs::remove_all(later.folder());
+  EXPECT_THAT(run_strake({"restore", backup, later.folder(), "--archive", archive}),
+              ends_short("was behind"));
+  EXPECT_NO_THROW(later.start()) << "it has said what it lacks";
 }
 
 TEST_F(Takeover, IsRefusedToARestoreThatLacksALaterRevocationThoughItStoppedEarly) {

@@ -34,12 +34,20 @@ Position position_of(std::uint64_t history, const ArchiveEnd& end) {
       .history = history, .commit = end.through.number, .accounts_revision = end.accounts.revision};
 }
 
-std::optional<Position> archived_position(const Directory& archive, std::uint64_t history) try {
-  const auto folder = archive.find_child(history_folder_name(history));
-  const auto end = folder ? readable_end(*folder) : std::nullopt;
-  return end ? std::optional(position_of(history, *end)) : std::nullopt;
-} catch (const DiskError&) {
-  return std::nullopt;
+std::optional<Position> archived_position(const Directory& archive, std::uint64_t history) {
+  std::optional<Position> known;
+  try {
+    const auto folder = archive.find_child(history_folder_name(history));
+    if (!folder) return std::nullopt;
+    if (const auto end = readable_end(*folder)) known = position_of(history, *end);
+    const ArchiveMark mark = ArchiveMark::read(*folder);
+    if (!known && mark == ArchiveMark()) return std::nullopt;
+    Position& furthest = known ? *known : known.emplace(Position{history});
+    furthest.commit = std::max({furthest.commit, mark.commit, mark.feared});
+    furthest.accounts_revision = std::max(furthest.accounts_revision, mark.revision);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): what cannot be read proves nothing.
+  }
+  return known;
 }
 
 Readable last_readable(const Directory& folder, std::uint64_t history,

@@ -1,5 +1,6 @@
 #pragma once
 #include "archive/mark.hpp"
+#include "model/lineage.hpp"
 #include "store/store.hpp"
 
 namespace strake::backup {
@@ -56,6 +57,12 @@ class ArchiveReader {
 
   [[nodiscard]] std::uint64_t history() const { return history_; }
   [[nodiscard]] const std::optional<ArchiveEnd>& end() const { return end_; }
+  // How far the mark showed the database to have gone, when this was opened.
+  [[nodiscard]] Position marked() const {
+    return {.history = history_,
+            .commit = std::max(mark_.commit, mark_.feared),
+            .accounts_revision = mark_.revision};
+  }
 
  private:
   enum class Tolerate : std::uint8_t { nothing, damage_that_loses_nothing };

@@ -191,6 +191,7 @@ LaterChanges::LaterChanges(const std::filesystem::path& archive, const ArchiveRe
   }
   for (const Span& span : given_up) note_given_up(span);
   note_predecessor(own.history());
+  predecessors_.marked = own.marked();
 }
 
 // Each file begins with all the extents. What cannot be read is left to chance, and to the clock.

@@ -133,10 +133,10 @@ void NewDatabase::finish(const Credentials& credentials, const Predecessors& pre
   flush();
   store_.close();
   folder_.expect(Folder::completing_files());
-  if (!predecessors.in_archive.empty() || !predecessors.in_anchors.empty()) {
-    RestoreNote{store_.history(), last_commit_, predecessors.in_archive, predecessors.in_anchors}
-        .write(disk_.directory());
-  }
+  RestoreNote note{store_.history(), last_commit_, predecessors.in_archive,
+                   predecessors.in_anchors};
+  if (predecessors.marked) note_position(note.in_archive, *predecessors.marked);
+  if (!note.in_archive.empty() || !note.in_anchors.empty()) note.write(disk_.directory());
   std::ignore =
       renew_lineage(disk_.directory(), credentials.accounts.server.origin, predecessors.lineages);
   Folder::complete(disk_.directory(), credentials.keys);

@@ -17,6 +17,7 @@ struct Predecessors {
   // As in RestoreNote.
   std::vector<Position> in_archive;
   std::vector<Position> in_anchors;
+  std::optional<Position> marked;  // Of the backup's history. It counts as in the archive.
 };
 
 // A database with a new history that is being filled. It has
