@@ -21,6 +21,18 @@ A Ping behind a waiting update cannot be answered, so the server sends a message
 ## A wrong guess
 
 Answering the Pings looked like the whole cure for the storm. But a client that waits then asks five times a second. With 2,000 connections on a starved primary, the workers gave about 300,000 turns
-for 15,000 transactions, the line in front grew to a tenth of a second and more, and clients grew suspicious all the same: 269 calls a second to the standbys, against 273 before.
+for 15,000 transactions, the line in front grew to a tenth of a second and more, and clients grew suspicious all the same.
 
 So the server's messages now say that it is `crowded`, and a client then allows it a second more. The Ping that renews its session each second is then its only one.
+
+2,000 connections of two threads each, for 45 s. The three members shared one CPU and the clients had two, on a machine that was busy with other work. Each is one run, so only the large differences count.
+
+| | Calls to the standbys a second | Transactions | Sessions lost | `user revoke` on a standby |
+|---|---|---|---|---|
+| 0.5.0 | 361 | 22,253 | 45 | Failed after 10 s |
+| Signs of life alone, which is what a library of 0.5.0 gets | 133 | 15,043 | 0 | 0.3 to 1.8 s |
+| With `crowded` | 14 | 29,547 | 0 | 0.3 to 0.5 s |
+
+With two CPUs for the members and one for the clients, signs of life alone did nothing for the storm: 269 calls a second against 273.
+
+A save that must first fetch is a new update, so it still waits one round of the backlog, as it would on a connection of its own.
