@@ -299,16 +299,20 @@ Progress Cleaner::tend_old_versions(bool folding, bool disk_short) {
   const bool spare_backups = !disk_short && contents_.snapshots->has_backups() &&
                              packed.old_memory <= options_.memory_bytes / 4;
   const std::uint64_t exempt = spare_backups ? packed.old_memory + packed.old_disk : 0;
-  const bool within_limits = excess(contents_.old_version_bytes(), exempt) <= limit &&
-                             contents_.index.space_use().old_memory <= options_.memory_bytes / 3;
+  const std::uint64_t memory = contents_.index.space_use().old_memory;
+  const std::uint64_t too_much = excess(memory, options_.memory_bytes / 3);
+  const bool within_limits =
+      excess(contents_.old_version_bytes(), exempt) <= limit && too_much == 0;
   // The end of a long snapshot leaves a second's pruning, which must not crowd folding out.
   const bool gently = folding && within_limits && !disk_short;
   const std::size_t earned = prunes_earned_.exchange(0);
   const auto released = contents_.snapshots->take_released(gently ? earned : pages_per_prune);
   for (const PageId page : released) contents_.index.prune(page);
   if (!released.empty()) return Progress::some;
-  const bool expired = !within_limits && contents_.snapshots->expire_oldest(spare_backups);
-  return expired ? Progress::some : Progress::none;
+  if (within_limits) return Progress::none;
+  const double part =
+      too_much > 0 ? static_cast<double>(too_much) / static_cast<double>(memory) : 0;
+  return contents_.snapshots->expire_oldest(spare_backups, part) ? Progress::some : Progress::none;
 }
 
 void Cleaner::retry_damaged() {

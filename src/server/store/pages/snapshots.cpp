@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/probe.hpp"
+#include "store/pages/page_index.hpp"
 
 namespace strake {
 
@@ -146,14 +147,21 @@ Snapshots::States Snapshots::sparing_the_modest(States states,
 }
 
 std::vector<PageId> Snapshots::take_released(std::size_t limit) {
+  constexpr int most_takes = 32;
   std::vector<PageId> taken;
+  for (int take = 0; take < most_takes && append_released(taken, limit); ++take) sort_unique(taken);
+  return taken;
+}
+
+bool Snapshots::append_released(std::vector<PageId>& taken, std::size_t limit) {
+  const std::size_t before = taken.size();
   const MutexLock lock(mutex_);
   while (!released_.empty() && taken.size() < limit) {
     taken.push_back(released_.front().back());
     released_.front().pop_back();
     if (released_.front().empty()) released_.pop_front();
   }
-  return taken;
+  return taken.size() > before;
 }
 
 bool Snapshots::oldest_is_expendable() const {
@@ -165,7 +173,7 @@ bool Snapshots::can_release() const {
   return !released_.empty() || oldest_is_expendable();
 }
 
-bool Snapshots::expire_oldest(bool spare_backups) {
+bool Snapshots::expire_oldest(bool spare_backups, double excess) {
   const MutexLock lock(mutex_);
   if (!oldest_is_expendable()) return false;
   probe<"snapshot expired">();
@@ -193,7 +201,10 @@ bool Snapshots::expire_oldest(bool spare_backups) {
     greediest = &states;
   }
   if (greediest != nullptr) chosen = sparing_the_modest(*greediest, users);
-  chosen.resize(1 + chosen.size() / 64);  // Or choosing would be quadratic.
+  // With fewer than a 64th, choosing would be quadratic.
+  const auto more =
+      static_cast<std::size_t>(static_cast<double>(chosen.size()) * std::max(excess, 1.0 / 64));
+  chosen.resize(std::min(chosen.size(), 1 + more));
   for (const auto state : chosen) {
     state->second.pin->expired = true;
     release(state);

@@ -30,12 +30,14 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   // Has `page` turn up in take_released() once `snapshot` has ended. That is the newest
   // to see the page's `version`.
   void keep(CommitNumber snapshot, PageId page, CommitNumber version);
+  // A page that many snapshots have left comes once, since one pruning does for all.
   [[nodiscard]] std::vector<PageId> take_released(std::size_t limit);
 
   // Ends the oldest snapshot, or the oldest of a user whose snapshots keep more than that one. Only
   // those before the one that the store's owner has made current can end. With `spare_backups`, a
-  // backup's ends only if no other can.
-  bool expire_oldest(bool spare_backups);
+  // backup's ends only if no other can. `excess` is the part of the old versions that must go, and
+  // so much of that user's snapshots end at once.
+  bool expire_oldest(bool spare_backups, double excess);
   // Whether either of the last two has anything to give.
   [[nodiscard]] bool can_release() const;
   // Ends the oldest state that only backups hold, unless take_released() has yet to give what
@@ -63,6 +65,8 @@ class Snapshots : public std::enable_shared_from_this<Snapshots> {
   // so.
   [[nodiscard]] States sparing_the_modest(States states, std::span<const States> users) const
       STRAKE_REQUIRES(mutex_);
+  // Says whether there were any.
+  bool append_released(std::vector<PageId>& taken, std::size_t limit);
   [[nodiscard]] bool oldest_is_expendable() const STRAKE_REQUIRES(mutex_);
   [[nodiscard]] std::optional<CommitNumber> expendable_backup() const STRAKE_REQUIRES(mutex_);
   void unpin(CommitNumber commit);

@@ -1,0 +1,16 @@
+# With thousands of open views, expiry fell behind
+
+**Found by** an independent test by a model (VE8).
+
+**How it showed.** 16 accounts left a view open after each save of 400 pages. With `--memory 256MiB` the server reached 362 to 472 MiB and went on growing. Only 5 to 13% of the views had expired, and it stayed busy when idle.
+
+**Cause.** A round of expiry took a 64th of one account's views, however large the excess, and the next round awaited its pruning. That pruned a page, walking its whole chain, once for each version that it had lost.
+
+**Fix.** A round takes as large a part of that account's views as the excess is of the old versions' memory. The pages that it releases are pruned once each.
+The same script then peaked at 253 MiB with 4,811 views, of which 74% had expired, and the idle server used 0.1 CPUs. That is one run.
+
+**Tests.** `ManySnapshots.*`.
+
+**Cost.** A user whose views keep very different amounts may lose more of them than had to go.
+
+**What is left.** Nothing brakes commits while old versions are over their limit, so a starved cleaner can still fall behind for a time.
