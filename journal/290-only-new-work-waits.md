@@ -36,3 +36,5 @@ So the server's messages now say that it is `crowded`, and a client then allows 
 With two CPUs for the members and one for the clients, signs of life alone did nothing for the storm: 269 calls a second against 273.
 
 A save that must first fetch is a new update, so it still waits one round of the backlog, as it would on a connection of its own.
+Beside 600 busy connections, the slowest save of a program with 16 reading threads took 10.9 s before, and it lost its claim. Now it takes 1.5 s, against 1.4 s on a connection of its own.
+Beside 2,000 the claim holds too, but a round took 4 to 6 s on that machine, before the fix as well as after.

@@ -20,6 +20,7 @@ An account that could write one file did the same with 4,000 claims of a whole p
 | A dropped file that is named again | A look at all its check-outs | It is passed over |
 
 **Tests.** `ShortVisits.*` and `ClaimTable.*` count steps. Two more compare the new searches with plain sets, on random cases.
+The old table did not count the intervals that it walked, so only the original script shows that part failing. The repeated dropped file and the merges of old grants have no test.
 
 **Cost.** None on the ordinary path. A lock of over 128 runs takes an entry even if nobody else comes to its page.
 

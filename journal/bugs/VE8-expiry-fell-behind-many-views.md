@@ -7,7 +7,9 @@
 **Cause.** A round of expiry took a 64th of one account's views, however large the excess, and the next round awaited its pruning. That pruned a page, walking its whole chain, once for each version that it had lost.
 
 **Fix.** A round takes as large a part of that account's views as the excess is of the old versions' memory. The pages that it releases are pruned once each.
-The same script then peaked at 253 MiB with 4,811 views, of which 74% had expired, and the idle server used 0.1 CPUs. That is one run.
+
+On a busy machine the script saves too slowly to show the bug: it passed before the fix (240 MiB) as well as after (253 MiB). With 1,000 pages in place of 4,000, the chains are longer.
+Side by side for 90 s, old versions then grew steadily to 282 MiB before the fix, and stayed at 106 to 122 MiB after it. The peaks in memory were 263 and 245 MiB. Each is one run.
 
 **Tests.** `ManySnapshots.*`.
 
