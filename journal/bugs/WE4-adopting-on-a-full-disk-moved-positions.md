@@ -10,4 +10,4 @@
 
 **Test.** `StoredTrail.AnAdoptionOnAFullDiskMovesNoPosition`.
 
-**Cost.** None. The entries that never fitted are a gap, as on any full disk.
+**Cost.** None. The entries that never fitted are missing after a restart, as on any full disk, even if the log still has them.

@@ -298,6 +298,21 @@ TEST(StoredTrail, StaysWithinItsSizeAndSaysWhereItBegins) {
               testing::ThrowsMessage<TrailGap>(HasSubstr("begins after " + begins.to_string())));
 }
 
+TEST(StoredTrail, APowerCutWhileItIsTrimmedLeavesNoGap) {
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    TrailRig rig(seed, {.volume_bytes = 16 << 10, .write_bytes = 8 << 10});
+    rig.churn(300);
+    rig.settle();
+    rig.options.trail.bytes = 64 << 10;
+    rig.restart();
+    while (rig.store->trail().trim() == storage::Progress::some) {
+    }
+    rig.options.trail.bytes = UINT64_MAX;
+    rig.restart();
+    EXPECT_EQ(rig.verify(), rig.after({}, 0).begins.commit) << seed;
+  }
+}
+
 TEST(StoredTrail, KeepsMostOfALowerLimitThoughItsVolumesAreLarger) {
   TrailOptions large = StoreOptions::tiny().trail;
   large.volume_bytes = 4 << 20;

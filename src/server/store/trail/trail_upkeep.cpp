@@ -152,8 +152,13 @@ Progress Trail::trim() {
   if (unneeded_.empty()) return Progress::none;
   // Freeing much at once stalls a disk that discards.
   const std::string file = unneeded_.front();
+  const auto name = VolumeName::parse(file);
+  const VolumeName& first = volumes_.front().name;
+  const bool is_trimmed = name && (name->history != first.history || name->after < first.after);
   lock.unlock();
   if (disk_.open(file)) disk_.remove(file);
+  // A power cut must not bring it back once a later one has gone, which would look like damage.
+  if (is_trimmed) disk_.force_folder(trail_folder);
   lock.lock();
   unneeded_.erase(unneeded_.begin());
   return Progress::some;
