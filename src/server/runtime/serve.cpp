@@ -268,7 +268,6 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
     spdlog::info(stopped ? "stopping" : "starting again, since the archive has been changed");
     if (archiving && !stopped) archiving->limit_wait(time_to_leave_old_archive);  // It may hang.
     options.listen = net::Address{endpoint.address().to_string(), endpoint.port()};
-    options.metrics = monitor.address();
   }
   mark_if_behind(folder, alarm);
   alarm.guard([&] { store.outlive_log(); });
