@@ -19,7 +19,8 @@ A save that omits `require_check_out` overwrote a colleague if its tool had rest
 
 It is in `core/claims/ended_check_outs.hpp`. The server judges it as a commit enters the log, by the check-outs that the commit requires or relies on. Libraries of 0.5.0 already name those, so they need no change.
 
-Two cases stay as they were, since there the program knows. A session that checks in the broken check-out that it took leaves no record. A session that calls `check_in` for an ended one may save, so the 0.5.0 guide's way out still ends.
+A session that calls `check_in` for an ended one may save, so the 0.5.0 guide's way out still ends. At first the session that had taken a broken one left no record as it checked it in.
+That was [wrong](bugs/WG5-three-flaws-of-ended-check-outs.md): the program knew, but its stored draft did not.
 
 The records have their own slots on the page of check-outs, in the same form. So the format is unchanged, and a server of 0.5.0 would read them as broken check-outs, which is safe.
 
@@ -27,6 +28,7 @@ The records have their own slots on the page of check-outs, in the same form. So
 
 - Needless refusals, above all for a whole file: its record goes only when the whole file is checked out and in again. The error says so.
 - The records count towards the 3 MiB. Each object or file is in one record of an account at most, and `forget` drops those of accounts that have gone.
+- No command lists the records.
 - A commit looks up each of its pages only while some record exists.
 
 ## The room for check-outs

@@ -8,6 +8,6 @@
 
 **Fix.** The server keeps what such a check-out covered: [journal 241](../241-ended-check-outs-are-kept.md).
 
-**Test.** `EndedCheckOut.*`. Six of the nine failed without the fix. The others guard what it must not keep.
+**Test.** `EndedCheckOut.*`. Six of the first nine failed without the fix. The others guard what it must not keep.
 
-**Cost.** The account's plain saves to those objects get `ClaimLost` until it checks them out and in again, whether or not anyone changed them. A full disk refuses `forget`, and such a check-in. A check-out that a restore undid is still known only to its connection.
+**Cost.** The account's plain saves to those objects get `ClaimLost` until it checks them out and in again, whether or not anyone changed them. A check-out that a restore undid is still known only to its connection.

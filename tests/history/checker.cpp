@@ -292,7 +292,7 @@ class Checker {
         }
       });
       const Key key{Key::Space::object, fmt::underlying(refusal.object)};
-      // Where the server cannot tell, any write to the object's page explains it.
+      // Where the server cannot tell, so does a neighbour's, even by the same process.
       const auto changes_it = [&](const Operation& it) {
         const bool is_near =
             it.key.space == key.space && page_of(ObjectId{it.key.index}) == page_of(refusal.object);
@@ -300,7 +300,10 @@ class Checker {
       };
       const auto explains = [&](const auto& writer) {
         const Attempt& other = *writer.second;
-        return (other.process != refusal.process || !refusal.certain) &&
+        const auto is_of_it = [&](const Operation& it) { return it.key == key && !is_read(it); };
+        const bool is_own_neighbour =
+            !refusal.certain && std::ranges::none_of(other.operations, is_of_it);
+        return (other.process != refusal.process || is_own_neighbour) &&
                other.end - options_.clock_error <= refusal.until &&
                first_known.at(*other.id) + options_.clock_error >= claimed &&
                std::ranges::any_of(other.operations, changes_it);

@@ -189,6 +189,7 @@ TEST_F(CheckOutRules, TheStatusListsThem) {
                                  {"broken_by", "bo"}}));
   EXPECT_GT(counter("check_out_bytes"), 0);
   ana.check_in(number);
+  ana.check_in(ana.check_out(p));  // Until then, what it covered is kept.
   EXPECT_EQ(counter("check_out_bytes"), 0);
 }
 

@@ -48,13 +48,42 @@ TEST_F(EndedCheckOut, SoDoesOneThatWasBrokenAndThenCheckedInElsewhere) {
   save(tool(), q);
 }
 
-TEST_F(EndedCheckOut, OneThatItsOwnSessionChecksInLeavesNothing) {
+TEST_F(EndedCheckOut, SoDoesOneThatItsOwnSessionChecksIn) {
   Database db = tool();
   const CheckOutNumber number = db.check_out(file);
   c.db.break_check_out(number);
   db.check_in(number);
-  save(tool(), p);
-  EXPECT_EQ(counter("check_out_bytes"), 0);
+  expect_refused(p);
+  save(std::move(db), p);
+}
+
+TEST_F(EndedCheckOut, AFullDiskLetsOneBeForgottenAndKeepsIt) {
+  const CheckOutNumber number = tool().check_out(q);
+  server.disk().set_capacity(server.disk().used_bytes());
+  const auto fill_with = [&](std::size_t size) {
+    for (int i = 0; i < 100'000; ++i) {
+      a.db.update([&](Transaction& txn) { txn.create(file, bytes_of(std::string(size, '.'))); });
+    }
+  };
+  for (const std::size_t size : {20'000, 100, 1}) EXPECT_THROW(fill_with(size), StorageFull);
+  c.db.forget_check_out(number);
+  b.db.update([&](Transaction& txn) { txn.erase(r); });
+  server.disk().set_capacity(std::uint64_t{1} << 40);
+  restart_server();
+  expect_refused(q);
+}
+
+TEST_F(EndedCheckOut, TheRefusalNamesAWayOutEvenForADroppedFile) {
+  const Revision before = c.db.create_revision("before");
+  const CheckOutNumber number = tool().check_out(file);
+  c.db.forget_check_out(number);
+  c.db.update([](Transaction& txn) { txn.drop_file("p"); });
+  Database db = tool();
+  const auto revert = [&] { db.update([&](Transaction& txn) { txn.revert("p", before); }); };
+  EXPECT_THAT(revert, testing::ThrowsMessage<ClaimLost>(
+                          testing::HasSubstr(fmt::format("check_in({})", number))));
+  EXPECT_THROW(db.check_in(number), NotFound);
+  revert();
 }
 
 TEST_F(EndedCheckOut, CheckingItInExcusesOnlyThatSession) {

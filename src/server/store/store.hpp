@@ -116,6 +116,8 @@ struct Purpose {
   bool provisional = false;
   bool drops_file = false;     // It may take the last room, even if it empties no page.
   std::size_t note_bytes = 0;  // Of the note that its commit will be appended with.
+  bool moves =
+      false;  // It erases about as much of a page as it puts there, so it counts as an erase.
 };
 
 struct StoreStatus {

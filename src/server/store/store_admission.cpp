@@ -81,6 +81,7 @@ Admission Store::admit(std::span<const Redo> parts, Purpose purpose,
   for (const Redo& part : parts) kept.add(part);
   for (const Redo* part : overtaken) kept.add(*part);
   const std::uint64_t growth = demand.pages;
+  if (purpose.moves) demand.pages = 0;
   demand = kept.added_to(demand);
   std::uint64_t leading = 0;
   for (const Redo& part : parts.first(parts.size() - 1)) leading += part.size_for_log();

@@ -303,7 +303,10 @@ TEST_F(Checker, CatchesAnUnsureClaimLostThatNoEditOfThePageExplains) {
   history.insert(history.end(),
                  {Holding{0, 2, part, 2s, 3s, 3s}, Refusal{0, 2, part, 6s, 7s, false}});
   EXPECT_THAT(found(), ElementsAre(Anomaly::false_loss));
-  commit(2, 4, 5, {write(y, 2)});
+  commit(2, 4, 5, {write(x, 2)});
+  std::get<Attempt>(history.end()[-2]).process = 2;
+  EXPECT_THAT(found(), ElementsAre(Anomaly::false_loss)) << "its own save explains nothing";
+  commit(3, 4, 5, {write(y, 2)});
   EXPECT_THAT(found(), IsEmpty());
 }
 

@@ -263,7 +263,7 @@ Admission CheckOuts::admit(Transaction& transaction,
   own.marked = is_sound && !is_taker(number_in(change), transaction.session);
   admitted_ = edits_for(change, *sessions_.find(transaction.session));
   std::vector<Redo> parts{redo_for(change, own.marked, own.after)};
-  const Purpose purpose{.note_bytes = transaction.note.size()};
+  const Purpose purpose{.note_bytes = transaction.note.size(), .moves = !own.after && !is_sound};
   Admission admission = store_.admit(parts, purpose);
   if (admission == Admission::disk_full && is_sound && (own.marked || !admitted_.empty())) {
     own.marked = false;
@@ -448,7 +448,7 @@ EndedCheckOuts::Edits CheckOuts::edits_for(const protocol::CheckOutTerms::Change
     return edits;
   }
   if (!going.broken_by) return ended_.superseded_by(going);
-  return is_taker(going.number, session.id) ? EndedCheckOuts::Edits() : ended_.keeping(going, {});
+  return ended_.keeping(going, {});
 }
 
 Redo CheckOuts::redo_for(const protocol::CheckOutTerms::Change& change, bool marked,

@@ -26,13 +26,14 @@ CheckedOut remainder(const CheckedOut& ended, const HashMap<PageId, ObjectSet>& 
 }
 
 Failure refusal(const CheckedOut& ended, ObjectId object) {
-  const std::string remedy =
-      ended.files.empty() ? "it" : "it, or the whole file to end this for the rest";
-  return {Cause::claim_lost,
-          fmt::format("{} ended this account's check-out {}, so others may have changed object {}; "
-                      "check out {}, read it again and merge",
-                      ended.broken_by.value_or(""), ended.number, fmt::underlying(object), remedy),
-          object};
+  return {
+      Cause::claim_lost,
+      fmt::format("{0} ended this account's check-out {1}, so others may have changed object {2}. "
+                  "Check {3} out again, or call check_in({1}) on this connection; then read it "
+                  "again and merge",
+                  ended.broken_by.value_or(""), ended.number, fmt::underlying(object),
+                  ended.files.empty() ? "it" : "its file"),
+      object};
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace strake::core {
 
 // What is kept of the check-outs that an administrator ended: those that were forgotten, or broken
-// and then checked in by another session than took them. They are not listed, and keep nobody else
+// and then checked in. They are not listed, and keep nobody else
 // out. But any tool of the account may still have a draft, and the server cannot tell which.
 //
 // 1. The account's commit to what one covers is refused, unless it requires or relies on a standing
