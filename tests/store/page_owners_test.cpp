@@ -32,6 +32,7 @@ TEST(OwnersOfPages, ACheckpointTakesOnlyTheExtentsThatChanged) {
   obey(*owners, {3 * extent_pages + 1, {Owner::Kind::chunk, object_id(300, record_serial)}});
   const PageOwners::Changes first = owners->changes_after(0);
   std::vector<ExtentOwners> saved;
+  saved.reserve(first.extents.size());
   for (const ExtentIndex index : first.extents) saved.push_back(owners->of_extent(index));
   obey(*owners, {300, {Owner::Kind::published, a_stub}});
   obey(*owners, {3 * extent_pages + 1, {Owner::Kind::nobody, 0}});

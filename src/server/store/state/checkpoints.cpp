@@ -30,6 +30,33 @@ std::vector<PageRun> runs_of(std::span<const PageId> pages) {
   return runs;
 }
 
+// Release 0.5.0 could write an extent's owners one checkpoint ahead of the extent. They wait here.
+class ExtentLoader {
+ public:
+  explicit ExtentLoader(Ledger& ledger) : ledger_(ledger) {}
+
+  void take(std::vector<ExtentOwners> all) {
+    for (ExtentOwners& saved : all) {
+      if (ledger_.has_extent(saved.extent)) {
+        ledger_.owners().restore(saved);
+      } else {
+        early_[saved.extent] = std::move(saved);
+      }
+    }
+  }
+
+  void take(const std::vector<ExtentRecord>& records) {
+    for (const ExtentRecord& record : records) {
+      ledger_.add(record);
+      if (const auto saved = early_.extract(record.index)) ledger_.owners().restore(saved.mapped());
+    }
+  }
+
+ private:
+  Ledger& ledger_;
+  std::map<ExtentIndex, ExtentOwners> early_;
+};
+
 Root with_next_journal(Root root) {
   ++root.journal;
   root.journal_bytes = 0;
@@ -52,25 +79,10 @@ Root Checkpoints::root() const {
 }
 
 CommitNumber Checkpoints::load() {
-  // Release 0.5.0 could write an extent's owners one checkpoint ahead of the extent.
-  std::map<ExtentIndex, ExtentOwners> early;
+  ExtentLoader extents(ledger_);
   const Overloaded load_entry{
-      [&](std::vector<ExtentOwners> all) {
-        for (ExtentOwners& saved : all) {
-          if (ledger_.has_extent(saved.extent)) {
-            ledger_.owners().restore(saved);
-          } else {
-            early[saved.extent] = std::move(saved);
-          }
-        }
-      },
-      [&](const std::vector<ExtentRecord>& records) {
-        for (const ExtentRecord& record : records) {
-          ledger_.add(record);
-          if (const auto saved = early.extract(record.index))
-            ledger_.owners().restore(saved.mapped());
-        }
-      },
+      [&](std::vector<ExtentOwners> all) { extents.take(std::move(all)); },
+      [&](const std::vector<ExtentRecord>& records) { extents.take(records); },
       [&](const PageRuns& entry) { load_pages(entry.runs.bytes()); },
       [&](std::vector<SessionRecord> records) {
         for (SessionRecord& record : records) ledger_.restore(std::move(record));
