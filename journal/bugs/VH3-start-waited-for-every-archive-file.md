@@ -12,3 +12,6 @@ when the archiver fails, meets a gap or stops. Recording how far the files had b
 **Tests.** `Machine.many_archive_files.*`. The first fails on 0.5.0.
 
 **Cost.** A gap among older files is reported when the survey comes to it, and not before the first commit. The first start after a move of the archive still flushes every file.
+
+**Left.** `strake-sim --archive 278000033`, at a1812c5c less later landings, confirms commits with no problem reported while a restore ends at an earlier gap. It was not traced. The cost above is the likely cause.
+Keeping the last known gap in `archive-state`, and reporting it until a whole survey clears it, would end that for gaps which an earlier run knew of.
