@@ -11,3 +11,5 @@
 **Tests.** `LostClaim.OfManyObjectsIsCheckedInAFewRoundTrips` and `LostClaim.NeitherAnEarlierGapNorALongTrailHidesWhoseObjectChanged`. Both fail without the forward reading.
 
 **Cost.** On a long trail, up to twice the round trips of the histories alone.
+
+**Later (WH1).** The server came to limit the runs of objects in that request, and not its pages. A save of over 200,000 scattered objects then ended its session. It now leaves out the forward reading past that many objects. No test covers this.

@@ -108,8 +108,8 @@ void Worker::work_under_claim(Layout::Fixture fixture) {
                          holding.asked, also_claimed, offered_.value()});
     });
   } catch (const ClaimLost& error) {
-    const bool unchanged = drafted_under_claim && is_unchanged(draft, replaced);
-    if (never_lost() || (unchanged && is_certain(error))) complain("was wrongly told of its loss");
+    const bool mistaken = drafted_under_claim && is_unchanged(draft, replaced) && is_certain(error);
+    if (never_lost() || mistaken) complain("was wrongly told of its loss");
     throw;
   }
   if (!widened && is_anothers_edit(replaced)) complain("its save overwrote another's edit");

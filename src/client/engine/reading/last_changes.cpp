@@ -61,7 +61,7 @@ class ForwardReading {
     }
     const std::size_t most_requests = 1 + (ids.size() / most_searches);
     protocol::ListCommits request{{participant_.history(), first}, UINT32_MAX, {}, by_page(ids)};
-    if (request.objects.size() > limits::watched) return std::nullopt;
+    if (ids.size() > limits::watched) return std::nullopt;
     Participant::Lock lock = participant_.lock();
     for (std::size_t i = 0; i < most_requests && std::ranges::any_of(wanted_, is_open); ++i) {
       participant_.raise_failure();
