@@ -98,12 +98,6 @@ inline void randomize(Dice& dice, Owner& owner) {
   owner = {Owner::Kind::chunk, static_cast<PageId>(dice.below(1000))};
 }
 
-inline void randomize(Dice& dice, Grants& grants) {
-  Grants::Encoded encoded;
-  randomize(dice, encoded);
-  grants = Grants::parse(encoded);
-}
-
 inline void randomize(Dice& dice, ObjectSet& value) { value = random_set(dice); }
 inline void randomize(Dice& dice, Page& value) { value = build(random_page(dice)); }
 inline void randomize(Dice& dice, Redo& value) { value = random_redo(dice); }

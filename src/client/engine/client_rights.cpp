@@ -11,7 +11,8 @@ protocol::GrantsChanged Client::change_grants(GrantChange change) {
 
 Grants Client::grants() {
   Lock lock(mutex_);
-  return insist<Grants>(lock, protocol::RightsRequest(protocol::ListGrants{}));
+  return Grants::parse(
+      insist<Grants::Encoded>(lock, protocol::RightsRequest(protocol::ListGrants{})));
 }
 
 void Client::list_owners(protocol::AskOwners wanted,

@@ -121,7 +121,7 @@ struct UnknownReply {
 using Reply =
     std::variant<Done, Failure, Pages, PageList, Serials, Committed, Verdict, Status, Inventory,
                  BackupDate, FreshPages, AsidePages, CheckOuts, Revisions, Joined, Differences,
-                 GrantsChanged, Grants, Owners, Sizes, trail::Listing, UnknownReply>;
+                 GrantsChanged, Grants::Encoded, Owners, Sizes, trail::Listing, UnknownReply>;
 
 struct Anchor {
   Key key = 0;

@@ -53,7 +53,7 @@ struct ExpectedReply {
   Reply operator()(const Compare& /*request*/) const { return Differences{}; }
   Reply operator()(const RightsRequest& request) const { return std::visit(*this, request); }
   Reply operator()(const ChangeGrants& /*request*/) const { return GrantsChanged{}; }
-  Reply operator()(const ListGrants& /*request*/) const { return Grants{}; }
+  Reply operator()(const ListGrants& /*request*/) const { return Grants::Encoded{}; }
   Reply operator()(const AskOwners& /*request*/) const { return Owners{}; }
   Reply operator()(const ListCommits& /*request*/) const { return trail::Listing{}; }
   Reply operator()(const ListChanges& /*request*/) const { return trail::Listing{}; }

@@ -56,7 +56,7 @@ coherence::ReplyMaker reply_maker(const Exchange& exchange, const protocol::Chan
 
 coherence::ReplyMaker reply_maker(const Exchange& /*exchange*/, protocol::ListGrants /*list*/) {
   return [](Store& store, HostServices* /*unused*/) {
-    return store.accounts().value_or(Accounts()).grants;
+    return store.accounts().value_or(Accounts()).grants.encoded();
   };
 }
 
