@@ -33,8 +33,10 @@ Directory existing(std::optional<Directory> found, const fs::path& path) {
 }  // namespace
 
 void throw_disk_error(std::string_view action, const fs::path& path, int error) {
-  throw DiskError(fmt::format("cannot {} {}: {}", action, path.string(),
-                              std::generic_category().message(error)));
+  const std::string text = fmt::format("cannot {} {}: {}", action, path.string(),
+                                       std::generic_category().message(error));
+  if (error == EMFILE || error == ENFILE) throw NoDescriptors(text);
+  throw DiskError(text);
 }
 
 bool is_no_room(int error) { return error == ENOSPC || error == EDQUOT || error == EFBIG; }

@@ -27,6 +27,12 @@ class DiskError : public Error {
   using Error::Error;
 };
 
+// The process or the system can open no more files. That says nothing of the disk.
+class NoDescriptors : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
 // Safe for concurrent use. Every call may wait, and may throw DiskError.
 class File {
  public:

@@ -389,13 +389,15 @@ bool Maintenance::try_record_log_end() {
 }
 
 // For a copy that is adopted as a new history, whose marks no longer say where its log ends.
-Progress Maintenance::record_log_end() {
+Progress Maintenance::record_log_end() try {
   const Time now = disk_.steady_now();
   if (now - log_end_recorded_ >= log_end_period) {
     checkpoints_.record_log_end(log_.durable(), tail_.followed());
     log_end_recorded_ = now;
   }
   return Progress::none;
+} catch (const NoDescriptors&) {
+  return Progress::none;  // Nothing was written, and it is tried again.
 }
 
 bool Maintenance::log_was_removed() const {
@@ -405,13 +407,14 @@ bool Maintenance::log_was_removed() const {
 }
 
 // An idle server must stop too, while its memory still has what the log had.
-void Maintenance::require_log() {
+void Maintenance::require_log() try {
   const Time now = disk_.steady_now();
   if (now - log_seen_.load() < log_end_period) return;
   log_seen_ = now;
   if (log_was_removed()) {
     throw DiskError(disk_.path(Segments::folder) + " was moved or removed while it was in use");
   }
+} catch (const NoDescriptors&) {  // NOLINT(bugprone-empty-catch): it looks again soon.
 }
 
 void Maintenance::store_all(const ReplayPoint& end) {
