@@ -11,7 +11,7 @@ when the archiver fails, meets a gap or stops. Recording how far the files had b
 
 **Tests.** `Machine.many_archive_files.*`. The first fails on 0.5.0.
 
-**Cost.** A gap among older files is reported when the survey comes to it, and not before the first commit. The first start after a move of the archive still flushes every file.
+**What failed.** The first fix reported no problem until the survey came to an old gap, so a restart hid one for a while. `strake-sim 278000033 --archive` found that. The server now reports a problem until its first whole survey has ended.
+`health_is_not_good_before_the_check_has_come_to_a_gap` fails without that.
 
-**Left.** `strake-sim --archive 278000033`, at a1812c5c less later landings, confirms commits with no problem reported while a restore ends at an earlier gap. It was not traced. The cost above is the likely cause.
-Keeping the last known gap in `archive-state`, and reporting it until a whole survey clears it, would end that for gaps which an earlier run knew of.
+**Cost.** With over 16 files since the backup, health is bad after a start for as long as the survey takes. In 0.5.0 nothing was archived for that time. The first start after a move of the archive still flushes every file.

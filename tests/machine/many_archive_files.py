@@ -36,3 +36,15 @@ def test_a_gap_among_the_older_files_is_still_found():
     server.await_health("has a gap")
     Path("away").rename(files[5])
     server.await_health()
+
+
+def test_health_is_not_good_before_the_check_has_come_to_a_gap():
+    server, files = with_many_files()
+    files[5].rename("away")
+    fault = Fault("pause", files[10].name).begin()
+    server.launcher = fault.launcher
+    server.start()
+    put(server, "confirmed")
+    assert server.status()["problems"]
+    fault.end()
+    server.await_health("has a gap")

@@ -13,6 +13,9 @@ constexpr Duration shortest_rest = std::chrono::seconds(1);
 constexpr int rest_per_survey = 10;
 constexpr Duration longest_rest = std::chrono::seconds(10);
 constexpr std::int64_t files_at_a_glance = 16;  // Commits wait meanwhile.
+constexpr const char* unsurveyed =
+    "the archive's older files are still being checked, so it may not carry the newest backup to "
+    "the present";
 
 }  // namespace
 
@@ -56,9 +59,10 @@ bool ArchiveSurveyor::run(const Order& order) {
   try {
     const auto found = find_problem(order);
     gate_.on_survey(found ? found : order.problem);
+    has_ended_one_ = true;
   } catch (const ArchiveSurvey::Interrupted&) {
     whole = false;  // So any earlier problem stands.
-    if (order.problem) gate_.on_survey(order.problem);
+    if (order.problem || !has_ended_one_) gate_.on_survey(order.problem.value_or(unsurveyed));
   }
   if (order.backup) gate_.on_backup_noted(*order.backup);
   const Time now = gate_.now();

@@ -53,6 +53,7 @@ class ArchiveSurveyor {
   const std::launch slow_work_;
   std::optional<ArchiveSurvey> survey_;
   ArchiveScrub scrub_;
+  bool has_ended_one_ = false;  // Until then, a gap that an earlier run reported may be unseen.
   std::atomic<bool> busy_ = false;
   std::atomic<std::int64_t> files_left_ = 0;
   std::atomic<Time> due_;
