@@ -222,3 +222,13 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 228 [The cluster on six machines, again](228-six-machines-again.md)
 - 229 [The new calls in each language](229-the-new-calls-in-each-language.md)
 - 230 [Measuring 0.5.0](230-measuring-the-release-again.md)
+- 231 [A transaction has one set of rights](231-one-set-of-rights.md)
+- 232 [Limited accounts in the seeds](232-limited-accounts-in-the-seeds.md)
+- 240 [A lost claim asks the server what has changed](240-a-lost-claim-asks-the-server.md)
+- 241 [What an administrator ends is kept](241-ended-check-outs-are-kept.md)
+- 250 [What a reader of the trail meets at the end of a history](250-the-end-of-a-history.md)
+- 260 [Mending the owners that 0.5.0 lost](260-mending-lost-owners.md)
+- 270 [270 A single server requires its archive](270-a-single-server-requires-its-archive.md)
+- 271 [271 A cluster forces the archive's end](271-a-cluster-forces-the-archives-end.md)
+- 280 [Testing 0.5.0 and its fixes](280-testing-the-fixes-of-0-5-0.md)
+- 290 [In overload, only new work waits](290-only-new-work-waits.md)

@@ -10,7 +10,7 @@ With a hung archive, a switchover paused commits for 1.65 s (VA3).
 **Fix.** Before the first commit that goes without the archive, the primary asks the standbys to raise the mark too. It repeats that four times a second for as long as it cannot write the mark itself, so a member that
 gets the archive back later marks it then. Standbys do not write while the primary can, since two writers could lower each other's mark. A takeover's waits share one deadline.
 
-**Tests.** `Cluster.lost_way_to_the_archive.a_standby_*`, which fail on 0.5.0. No test asserts the length of the pause. The tester's script measures it.
+**Tests.** `Cluster.lost_way_to_the_archive.a_standby_*`, which fail on 0.5.0. No test asserts the length of the pause. The finder's script measures it.
 
 **Cost.** Two more kinds of post between members, which 0.5.0 ignores. A takeover waits 0.6 s for the archive, in place of 0.8 s, before it reports that as behind.
 
