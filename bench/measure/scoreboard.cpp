@@ -42,6 +42,8 @@ void Scoreboard::record(const Result& result) {
     record_in(thinker, result);
   } else if (result.job == Job::large_save) {
     record_in(large_save, result);
+  } else if (result.job == Job::opening) {
+    record_in(opening, result);
   } else if (!naps_of(workload_, result.client).empty()) {
     record_in(sleeper, result);
   } else if (is_near_a_nap(workload_, result.due)) {
@@ -139,7 +141,7 @@ Json Scoreboard::Tally::counts() const {
   static constexpr std::array<const char*, kinds> names{
       "view",      "cached_view", "asking_view", "area_view",   "route_view", "edit",
       "area_edit", "route_edit",  "hot_edit",    "quiet_write", "thinker",    "large_save",
-      "far_view",  "far_edit",    "sleeper",     "near_nap",    "news"};
+      "opening",   "far_view",    "far_edit",    "sleeper",     "near_nap",   "news"};
   Json counts{{"acknowledged_edits", acknowledged_edits.get()},
               {"costs", costs.counts()},
               {"edit_time", edit_time.counts()}};

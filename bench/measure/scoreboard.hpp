@@ -67,6 +67,7 @@ class Scoreboard {
     quiet_write,
     thinker,
     large_save,
+    opening,
     far_view,
     far_edit,
     sleeper,

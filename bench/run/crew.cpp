@@ -42,10 +42,11 @@ class Member {
   }
 
   void fill_cache() {
+    if (is_latecomer()) return;
     std::uint32_t attempts = 0;
     client();
     try {
-      for (const Plan& plan : planner_.cache_fillers()) client().execute(plan, attempts);
+      read_habitual(attempts);
     } catch (const WrongAnswer& error) {
       stage_.score.complain(error);
     }
@@ -60,9 +61,9 @@ class Member {
     }
     std::this_thread::sleep_until(origin +
                                   std::min(connection_time(workload, number_), workload.end()));
-    attempt([&] { client(); });
+    if (!is_latecomer()) attempt([&] { client(); });
     std::jthread screen;
-    if (workload.watch) attempt([&] { screen = follow(origin); });
+    if (workload.watch && !is_latecomer()) attempt([&] { screen = follow(origin); });
     for (Arrivals& schedule = stage_.schedules[number_]; !schedule.over();
          schedule.advance(workload)) {
       Result result{.client = number_, .job = schedule.job(), .due = schedule.at()};
@@ -73,9 +74,12 @@ class Member {
 
       Plan& plan = planner_.plan(result.job, result.due);
       if (result.job == Job::thought) plan.think_until = due;
+      if (is_latecomer()) hang_up();
       const Counters at_start = client_ ? client_->counters() : Counters{};
       if (surveyor_) surveyor_->begin();
-      if (!attempt([&] { client().execute(plan, result.attempts); })) {
+      if (!attempt([&] {
+            is_latecomer() ? open(result.attempts) : client().execute(plan, result.attempts);
+          })) {
         result.end = Result::End::failed;
       }
       result.ended = Clock::now() - origin;
@@ -95,6 +99,29 @@ class Member {
   }
 
  private:
+  [[nodiscard]] bool is_latecomer() const {
+    return stage_.workload.role(number_) == Role::latecomer;
+  }
+
+  void read_habitual(std::uint32_t& attempts) {
+    for (const Plan& plan : planner_.cache_fillers()) client().execute(plan, attempts);
+  }
+
+  void hang_up() {
+    client_.reset();
+    counted_ = {};
+  }
+
+  // Half of the programs scan their whole block, and half ask for what they use.
+  void open(std::uint32_t& attempts) {
+    if (number_ % 2 == 0) {
+      const RunNumber home = territory_.home_run(territory_.home(number_, {}), 0);
+      return client().inspect({.first_block = territory_.shape().block_of(home)}, attempts);
+    }
+    read_habitual(attempts);
+    attempts -= planner_.cache_fillers().size() - 1;
+  }
+
   Client& client() {
     if (client_) return *client_;
     client_ = target_.connect(url_, stage_.ledger);

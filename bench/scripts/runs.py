@@ -17,7 +17,7 @@ from servers import PEERS, pinned
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 SERVER_CORES = 8
 OTHER_SERIES = ["quiet_write", "thinker", "large_save", "far_view", "far_edit", "news"]
-OTHER_SERIES += ["sleeper", "near_nap"]
+OTHER_SERIES += ["sleeper", "near_nap", "opening"]
 
 
 def add_options(parser, repeats):

@@ -51,6 +51,10 @@ void Arrivals::advance(const Workload& workload) {
       job_ = Job::large_save;
       at_ += from_seconds(workload.large_save_seconds);
       break;
+    case Role::latecomer:
+      at_ = job_ == Job::opening ? at_ + 30s : workload.start() + from_seconds(random_.unit());
+      job_ = Job::opening;
+      break;
   }
   if (at_ >= workload.end()) at_ = Duration::max();
 }
@@ -62,7 +66,7 @@ void Arrivals::advance_engineer(const Workload& workload) {
   const double burst = own_bursts ? 2 : std::max(workload.burst, 1.0);
   const double load = own_bursts ? workload.load / 1.1 : workload.load;
   const double rate =
-      burst * load * (workload.view_share * peak_views + peak_edits) / workload.engineers;
+      burst * load * (workload.view_share * peak_views + peak_edits) / workload.engineers_at_work();
   const Duration last = at_;
   for (bool kept = false; !kept;) {
     at_ += from_seconds(-std::log1p(-random_.unit()) / rate);

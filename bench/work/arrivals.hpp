@@ -12,10 +12,13 @@ enum class Job : std::uint8_t {
   thought,
   large_save,
   route_view,
-  route_edit
+  route_edit,
+  opening
 };
 
-[[nodiscard]] inline bool is_view(Job job) { return job == Job::view || job == Job::route_view; }
+[[nodiscard]] inline bool is_view(Job job) {
+  return job == Job::view || job == Job::route_view || job == Job::opening;
+}
 
 inline constexpr double hot_edit_share = 0.025;
 // In `tangle`, these edits are a Job::route_edit.

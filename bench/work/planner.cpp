@@ -48,7 +48,8 @@ Plan& Planner::plan(Job job, Duration at) {
       break;
     case Job::large_save: plan_large_save(); break;
     case Job::route_edit: plan_.chain = territory_.draw_chain(random_); break;
-    case Job::route_view: break;
+    case Job::route_view:
+    case Job::opening: break;
   }
   if (territory_.workload().profile == Profile::spatial) plan_levels();
   if (territory_.workload().profile == Profile::keys) plan_lookups();

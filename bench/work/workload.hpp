@@ -23,6 +23,7 @@ enum class Profile : std::uint8_t {
   storm,
   stall,
   morning,
+  shift,
   share,
   roam,
   spatial,
@@ -31,8 +32,8 @@ enum class Profile : std::uint8_t {
   refit,
   review
 };
-inline constexpr std::array profile_names{"yard",    "storm", "stall",  "morning", "share", "roam",
-                                          "spatial", "keys",  "tangle", "refit",   "review"};
+inline constexpr std::array profile_names{"yard", "storm",   "stall", "morning", "shift", "share",
+                                          "roam", "spatial", "keys",  "tangle",  "refit", "review"};
 
 [[nodiscard]] inline const char* name_of(Profile profile) {
   return profile_names.at(static_cast<std::size_t>(profile));
@@ -64,6 +65,7 @@ enum class Role : std::uint8_t {
   thinker,    // Keeps an update transaction open.
   librarian,  // Changes catalogue pages that most clients hold.
   importer,   // Saves 10,000 objects at once.
+  latecomer,  // Connects with an empty cache, and opens its work.
 };
 
 // Clients are numbered across all machines, engineers first.
@@ -112,8 +114,15 @@ struct Workload {
     return engineers + thinkers() + (profile == Profile::storm ? 1 : 0) +
            (large_save_seconds > 0 ? 1 : 0);
   }
+  // Those of `engineers` who are no latecomers, and so share the load.
+  [[nodiscard]] std::uint32_t engineers_at_work() const {
+    return profile == Profile::shift ? engineers / 16 * 4 + std::min(engineers % 16, 4U)
+                                     : engineers;
+  }
   [[nodiscard]] Role role(ClientNumber client) const {
-    if (client < engineers) return Role::engineer;
+    if (client < engineers) {
+      return profile == Profile::shift && client % 16 >= 4 ? Role::latecomer : Role::engineer;
+    }
     if (client < engineers + thinkers()) return Role::thinker;
     return profile == Profile::storm && client == engineers ? Role::librarian : Role::importer;
   }
