@@ -78,6 +78,18 @@ bool ClientSocket::congested(unsigned /*under_way*/) {
   return true;
 }
 
+bool ClientSocket::puts_off_long_reply() {
+  if (std::exchange(has_spare_time_, false)) return false;
+  if (std::exchange(awaits_spare_time_, true)) return true;
+  owner_.hand_over([self = shared_from_this()] {
+    self->awaits_spare_time_ = false;
+    self->has_spare_time_ = true;
+    self->respond();
+    self->has_spare_time_ = false;
+  });
+  return true;
+}
+
 void ClientSocket::wake() {
   if (dice_.percent(50)) return respond();
   owner_.hand_over([self = shared_from_this()] { self->respond(); });

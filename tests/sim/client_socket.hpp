@@ -46,6 +46,7 @@ class ClientSocket final : public serving::Transport,
 
   void send(const protocol::ServerFrame& frame) override;
   bool congested(unsigned under_way) override;
+  bool puts_off_long_reply() override;
   void wake() override;
   void resume() override;
   void close() override;
@@ -64,6 +65,8 @@ class ClientSocket final : public serving::Transport,
   std::uint64_t session_id_ = 0;
   std::optional<Limited> limited_;
   bool paused_ = false;  // Until the service is ready for the first.
+  bool awaits_spare_time_ = false;
+  bool has_spare_time_ = false;
   bool closed_ = false;
 };
 

@@ -15,6 +15,7 @@ constexpr std::size_t few_records = 4;
 // Each holder has its own copy of a notice. If that has many ranges, and they come to this many in
 // all, it names the whole page. That fails updates that have read its other objects.
 constexpr std::size_t most_ranges_for_all = 1 << 16;
+constexpr std::size_t most_pages_of_a_short_view = limits::reply_bytes / limits::page;
 
 bool is_ready(const protocol::Answer& answer, CommitNumber visible) {
   const auto* committed = std::get_if<protocol::Committed>(&answer.reply);
@@ -75,10 +76,16 @@ void Mailbox::note_heartbeat(Time heard) {
 
 Mailbox::Outlook Mailbox::look(bool take_pending_reply) {
   const Latched latched(latch_);
-  Outlook outlook{.closed = closed_, .urgent = is_urgent()};
+  Outlook outlook{
+      .closed = closed_, .urgent = is_urgent(), .long_view_waits = !long_replies_.empty()};
   if (take_pending_reply && !pending_replies_.empty())
     outlook.pending_reply = pending_replies_.pop();
   return outlook;
+}
+
+std::optional<PendingReply> Mailbox::take_long_reply() {
+  const Latched latched(latch_);
+  return long_replies_.empty() ? std::nullopt : std::optional(long_replies_.pop());
 }
 
 bool Mailbox::is_urgent() const {
@@ -129,11 +136,14 @@ void Mailbox::post(PendingReply pending_reply) {
   const Latched latched(latch_);
   if (!open_) return;
   auto* gathering = std::get_if<Gathering>(&pending_reply.work);
-  if (gathering != nullptr && gathering->fetch.bulk) {
-    const View* view = find_in(views_, gathering->fetch.key);
-    gathering->checks_images = view != nullptr && view->for_backup;
+  if (View* view = gathering != nullptr ? find_in(views_, gathering->fetch.key) : nullptr) {
+    const protocol::Fetch& fetch = gathering->fetch;
+    gathering->checks_images = fetch.bulk && view->for_backup;
+    view->new_pages += std::ranges::count_if(
+        fetch.pages, [](const protocol::PageRequest& page) { return !page.base; });
+    pending_reply.of_long_view = fetch.bulk || view->new_pages > most_pages_of_a_short_view;
   }
-  pending_replies_.push(std::move(pending_reply));
+  (pending_reply.of_long_view ? long_replies_ : pending_replies_).push(std::move(pending_reply));
 }
 
 void Mailbox::post(protocol::Loss loss) {
@@ -243,12 +253,14 @@ bool Mailbox::has_unsent_recall() const {
 
 std::size_t Mailbox::waiting_bytes() const {
   const Latched latched(latch_);
-  return pending_replies_.weight();
+  return pending_replies_.weight() + long_replies_.weight();
 }
 
 MessageNumber Mailbox::first_waiting() const {
   const Latched latched(latch_);
-  return pending_replies_.first_request();
+  const MessageNumber one = pending_replies_.first_request();
+  const MessageNumber other = long_replies_.first_request();
+  return one == 0 || other == 0 ? std::max(one, other) : std::min(one, other);
 }
 
 void Mailbox::set_rights(std::shared_ptr<const core::Rights> rights) {
@@ -350,6 +362,7 @@ void Mailbox::drop_all() {
   changes_.clear();
   answers_.clear();
   pending_replies_.clear();
+  long_replies_.clear();
   views_.clear();
 }
 

@@ -29,7 +29,7 @@ struct Dependencies {
 //    notice or a recall never overtakes the page that it concerns, nor rides with it (N5).
 // 3. Evictions take effect under the same latch, and only then is their message `seen` (N7, N8).
 // 4. Few pending replies are under way at a time, and none begins while the connection is
-//    congested. Small replies do not wait for them.
+//    congested. Small replies do not wait for them. A long view's begin only as the host allows.
 class Session final : public core::Responder, public std::enable_shared_from_this<Session> {
  public:
   Session(const Dependencies& dependencies, std::shared_ptr<Transport> transport)
@@ -67,6 +67,7 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
 
   // Sends what is urgent, unless there is a pending reply whose reply will soon carry it.
   [[nodiscard]] std::optional<coherence::PendingReply> next_pending_reply();
+  [[nodiscard]] std::optional<coherence::PendingReply> next_long_reply() STRAKE_REQUIRES(latch_);
   void run(coherence::PendingReply pending_reply);
   // Says whether it could, without waiting for the disk.
   [[nodiscard]] bool try_finish(const coherence::PendingReply& pending_reply, Time began);
@@ -96,6 +97,7 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   protocol::MessageNumber seen_ STRAKE_GUARDED_BY(latch_) = 0;
   protocol::MessageNumber told_seen_ STRAKE_GUARDED_BY(latch_) = 0;  // In its last message.
   unsigned pending_replies_ STRAKE_GUARDED_BY(latch_) = 0;
+  Time put_off_since_ STRAKE_GUARDED_BY(latch_) = never;
   bool owes_message_ STRAKE_GUARDED_BY(latch_) = false;
   std::vector<PageId> with_redo_ STRAKE_GUARDED_BY(latch_);  // As its last fetch said.
   Time redo_until_ STRAKE_GUARDED_BY(latch_);

@@ -19,12 +19,15 @@ class ScanWindow {
   void allow_queueing(Duration span) { tolerated_ = span; }
 
   // A batch came `latency` after it was asked for. `awaited` if the program was ready before then.
-  void note(Duration latency, bool awaited) {
+  // The server spent `server_time` on it.
+  void note(Duration latency, bool awaited, Duration server_time = {}) {
     best_latency_ = std::min(best_latency_, latency);
     const Duration queueing = latency - best_latency_;
     const Duration allowed = std::max(tolerated_, best_latency_ / 4);
     unawaited_ = awaited ? 0 : unawaited_ + 1;
-    if (queueing >= std::max(long_queueing, allowed)) {
+    // Tiny batches would only make a busy server busier. Those in flight may each wait in turn.
+    const Duration excused = std::min(int{batches} * server_time, longest_at_server);
+    if (queueing - excused >= std::max(long_queueing, allowed)) {
       pages_ = std::max(pages_ / 2, 1U);
     } else if (queueing >= allowed || unawaited_ > 2 * batches) {
       if (pages_ > usual_least) pages_ = std::max(pages_ - (pages_ / 8), usual_least);
@@ -36,6 +39,8 @@ class ScanWindow {
  private:
   // Only a slow link queues a few pages for so long.
   static constexpr Duration long_queueing = std::chrono::milliseconds(10);
+  // Past this, requests are in danger of timing out.
+  static constexpr Duration longest_at_server = std::chrono::seconds(1);
   static constexpr std::uint32_t usual_least = 8;  // Fewer cost more in messages than in bytes.
   static constexpr std::uint32_t most = limits::reply_bytes / limits::page;
   static_assert(most <= limits::pages_per_fetch);

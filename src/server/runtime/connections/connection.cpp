@@ -119,6 +119,12 @@ bool Connection::congested(unsigned under_way) {
   return true;
 }
 
+bool Connection::puts_off_long_reply() {
+  if (may_build_long_.exchange(false)) return false;
+  continue_later(Work::bulk);
+  return true;
+}
+
 void Connection::wake() {
   ServiceHost::Woken* const woken = ServiceHost::woken_by_this_thread;
   woken != nullptr ? woken->push_back(shared()) : Task::wake();
@@ -175,8 +181,10 @@ void Connection::run(Reasons reasons) {
       const Latched hold(latch_);
       watch(incoming_client_->channel->descriptor());
     }
-    if (write(reasons) || (reasons & reason::woken) != 0) {
+    if (write(reasons) || (reasons & (reason::woken | reason::bulk)) != 0) {
+      may_build_long_ = (reasons & reason::bulk) != 0;
       host_.use_service([this] { respond(); });
+      may_build_long_ = false;
     }
     if ((reasons & reason::woken) != 0) {
       const Latched hold(latch_);

@@ -43,6 +43,7 @@ class Connection final : public Task, public serving::Transport {
  private:
   void send(const protocol::ServerFrame& frame) override;
   bool congested(unsigned under_way) override;
+  bool puts_off_long_reply() override;
   void wake() override;
   void resume() override;
   void close() override;
@@ -96,9 +97,10 @@ class Connection final : public Task, public serving::Transport {
   Time listen_at_;               // But for heartbeats, from then on.
   bool may_start_view_ = false;  // Its turn in the backlog has come.
 
-  std::atomic<bool> ousted_ = false;     // By the pool.
-  std::atomic<bool> ending_ = false;     // Changes under the latch.
-  std::atomic<bool> held_back_ = false;  // It wants a turn once another reply has been built.
+  std::atomic<bool> may_build_long_ = false;  // It is in its turn for bulk work.
+  std::atomic<bool> ousted_ = false;          // By the pool.
+  std::atomic<bool> ending_ = false;          // Changes under the latch.
+  std::atomic<bool> held_back_ = false;       // It wants a turn once another reply has been built.
   // The size of a large message, until the service has taken it in. No other follows meanwhile.
   std::atomic<std::size_t> untaken_ = 0;
   std::atomic<std::size_t> unbuilt_ = 0;  // What the service keeps for its replies, when last seen.

@@ -37,11 +37,20 @@ constexpr std::size_t crowd_in_front = 4;
 constexpr std::size_t crowd = 8;
 
 // A task's state is its pending reasons, and these.
-constexpr std::uint16_t running = 64;
-constexpr std::uint16_t waits_behind = 128;
-constexpr std::uint16_t waits_in_backlog = 256;
-constexpr std::uint16_t absent = 512;
+constexpr std::uint16_t running = 128;
+constexpr std::uint16_t absent = 256;
 constexpr std::uint16_t any_reason = running - 1;
+
+// The first three are the lines for each Task::Work.
+enum class Place : std::uint8_t { behind, backlog, last, front };
+
+// The part of a task's state which says that it waits there, for any place but the front.
+constexpr std::uint16_t waits_at(Place place) { return 512U << static_cast<unsigned>(place); }
+
+constexpr Reasons reasons_at(Place place) {
+  if (place == Place::last) return reason::bulk;
+  return place == Place::backlog ? reason::spare | reason::start : reason::spare;
+}
 
 Reasons reasons_in(const epoll_event& event) {
   Reasons reasons = 0;
@@ -97,8 +106,6 @@ Descriptor own_descriptor(int number, const char* failure) {
 // The tasks, the lines in which they wait, and the order in which the workers give them turns.
 class Scheduler {
  public:
-  enum class Place : std::uint8_t { front, behind, backlog };
-
   Scheduler(std::size_t workers, std::optional<std::size_t> reserve, Alarm& alarm)
       : alarm_(alarm), sleepers_(workers), roster_(workers, reserve) {
     add_to(epoll_, doorbell_.get(), EPOLLIN | EPOLLET, doorbell_number);
@@ -162,6 +169,9 @@ class Scheduler {
         if (!give_spare_turn(worker, *in_front == 0 || before >= worker.fresh_due)) owed = {};
         owed -= worker.now - before;
       }
+      if (worker.bulk_waits && (worker.found_only_bulk || worker.now >= worker.bulk_due)) {
+        give_turn(worker, Place::last);
+      }
     }
     ring();  // For the next watcher.
   }
@@ -185,8 +195,11 @@ class Scheduler {
     std::size_t number = 0;
     Time now = LeaseClock::now();  // As of the end of its last turn or look.
     Time fresh_due;
+    Time bulk_due;
     bool found_nothing = false;  // In its last look.
-    bool others_wait = false;    // Behind or in the backlog, when it last had the latch.
+    bool found_only_bulk = false;
+    bool others_wait = false;  // Behind or in the backlog, when it last had the latch.
+    bool bulk_waits = false;
     std::array<Place, 2> spare_order{Place::behind, Place::backlog};
   };
 
@@ -194,7 +207,11 @@ class Scheduler {
     return lines_[static_cast<std::size_t>(place)];
   }
   [[nodiscard]] std::size_t spare_turns() STRAKE_REQUIRES(latch_) {
-    return line(Place::behind).size() + line(Place::backlog).size();
+    return line(Place::behind).size() + line(Place::backlog).size() + line(Place::last).size();
+  }
+  void note_lines(Worker& worker) STRAKE_REQUIRES(latch_) {
+    worker.bulk_waits = !line(Place::last).empty();
+    worker.others_wait = spare_turns() > line(Place::last).size();
   }
   [[nodiscard]] bool is_idle() STRAKE_REQUIRES(latch_) {
     return line(Place::front).empty() && spare_turns() == 0;
@@ -250,8 +267,9 @@ class Scheduler {
     last_look_ = now;
     note(std::span(events).first(std::max(count, 0)), came);
     worker.found_nothing = is_idle();
-    worker.others_wait = spare_turns() > 0;
+    note_lines(worker);
     const std::size_t in_front = line(Place::front).size();
+    worker.found_only_bulk = in_front == 0 && !worker.others_wait;
     const std::size_t workers = sleepers_.size();
     crowded_here = line(Place::backlog).size() >= crowd ||
                    (roster_.all_at_work() && (in_front >= crowd_in_front * workers ||
@@ -303,7 +321,7 @@ class Scheduler {
         roster_.note_work(worker.number, worker.now, /*brief=*/place == Place::front);
         call = call_for_help(worker.now);
       }
-      worker.others_wait = spare_turns() > 0;
+      note_lines(worker);
     }
     wake(call);
     return task;
@@ -315,6 +333,7 @@ class Scheduler {
     if (!task) return false;
     warm(*task, task_bytes);
     if (place == Place::backlog) worker.fresh_due = worker.now + Workers::fresh_work_interval;
+    if (place == Place::last) worker.bulk_due = worker.now + Workers::fresh_work_interval;
     const Reasons reasons = begin_turn(*task, place);
     if (reasons == 0) return true;
     running_here = task.get();
@@ -328,12 +347,10 @@ class Scheduler {
   // Takes its reasons. There are none if it has left, or if another worker is running it, who will
   // then give it another turn.
   static Reasons begin_turn(Task& task, Place place) {
-    const bool starts = place == Place::backlog;
-    const std::uint16_t line = starts ? waits_in_backlog : waits_behind;
-    const Reasons given = starts ? reason::spare | reason::start : reason::spare;
+    const std::uint16_t line = waits_at(place);
     for (std::uint16_t was = task.state_;;) {
       if (place != Place::front && (was & line) == 0) return 0;
-      const std::uint16_t now = place != Place::front ? (was & ~line) | given : was;
+      const std::uint16_t now = place != Place::front ? (was & ~line) | reasons_at(place) : was;
       const Reasons reasons = (now & (running | absent)) == 0 ? now & any_reason : 0;
       const std::uint16_t next = reasons != 0 ? (now & ~reasons) | running : now;
       if (task.state_.compare_exchange_weak(was, next)) return reasons;
@@ -354,7 +371,7 @@ class Scheduler {
   bool stopping_ STRAKE_GUARDED_BY(latch_) = false;
   Time last_look_ STRAKE_GUARDED_BY(latch_) = LeaseClock::now();
   Roster roster_ STRAKE_GUARDED_BY(latch_);
-  std::array<std::deque<WaitingTask>, 3> lines_ STRAKE_GUARDED_BY(latch_);
+  std::array<std::deque<WaitingTask>, 4> lines_ STRAKE_GUARDED_BY(latch_);
   HashMap<std::uint64_t, std::shared_ptr<Task>> tasks_ STRAKE_GUARDED_BY(latch_);
   std::uint64_t last_number_ STRAKE_GUARDED_BY(latch_) = doorbell_number;
   Latencies waits_ STRAKE_GUARDED_BY(latch_);
@@ -365,14 +382,14 @@ Task::Task() : state_(absent) {}
 
 void Task::wake() {
   if ((state_.fetch_or(reason::woken) & (any_reason | running | absent)) != 0) return;
-  scheduler_->line_up(*this, Scheduler::Place::front);
+  scheduler_->line_up(*this, Place::front);
 }
 
 void Task::continue_later(Work work) {
-  using enum Scheduler::Place;
-  const std::uint16_t line = work == Work::begun ? waits_behind : waits_in_backlog;
+  const auto place = static_cast<Place>(work);
+  const std::uint16_t line = waits_at(place);
   if ((state_ & absent) != 0 || (state_.fetch_or(line) & line) != 0) return;
-  scheduler_->line_up(*this, work == Work::begun ? behind : backlog);
+  scheduler_->line_up(*this, place);
 }
 
 bool Task::worker_is_crowded() { return Scheduler::is_crowded(); }

@@ -24,6 +24,7 @@ inline constexpr Reasons hung_up = 4;
 inline constexpr Reasons woken = 8;   // Task::wake() was called.
 inline constexpr Reasons spare = 16;  // It is the turn that Task::continue_later() asked for.
 inline constexpr Reasons start = 32;  // With that: it is the one for fresh work.
+inline constexpr Reasons bulk = 64;   // It is the one for bulk work.
 }  // namespace reason
 
 // What a worker does for one socket or timer. Its turns come one at a time. Each should be short,
@@ -37,9 +38,9 @@ class Task : public std::enable_shared_from_this<Task> {
   // workers, and has not left.
   void wake();
   // Asks for a turn behind the tasks that have been woken or have news of their socket. Work that
-  // has begun may hold locks, so it has a line apart from the backlog of fresh work. A task may be
-  // in both.
-  enum class Work : std::uint8_t { begun, fresh };
+  // has begun may hold locks, so it has a line apart from the backlog of fresh work. Bulk work
+  // has the last line. A task may be in all three.
+  enum class Work : std::uint8_t { begun, fresh, bulk };
   void continue_later(Work work = Work::begun);
   // During a turn: whether work is arriving faster than the workers can do it.
   [[nodiscard]] static bool worker_is_crowded();
@@ -74,7 +75,8 @@ class Task : public std::enable_shared_from_this<Task> {
 // 3. While there is news, a worker starts fresh work only once in `fresh_work_interval`. A first
 //    fetch may be under a fifth of its transaction's cost, so a share of the time would start more
 //    transactions than the rest could finish.
-// 4. A worker goes to sleep only when no task waits.
+// 4. Bulk work goes when no other waits, and else once in that interval. It never makes a crowd.
+// 5. A worker goes to sleep only when no task waits.
 class Workers {
  public:
   static constexpr Duration fresh_work_interval = std::chrono::milliseconds(5);
