@@ -196,8 +196,6 @@ struct ServerMessage {
   std::vector<Answer> answers;
   MessageNumber held_back = 0;  // The first request whose reply waits for room on the link, if any.
   Skippable<bool> crowded{};    // Some request waits in the backlog of an overloaded server.
-  Skippable<Duration>
-      took{};  // How long a scan's pages in it waited for the server's CPUs and disk.
 };
 
 // How a kind of frame of a later release is read. It is passed over, and has no number.

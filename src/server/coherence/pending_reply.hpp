@@ -34,7 +34,6 @@ struct PendingReply {
   bool inquiry = false;       // A verdict or the status, which must not wait for a sick page file.
   bool bulk = false;          // A reply maker that gives way as a scan does.
   std::size_t weight = 0;     // The bytes that a reply maker keeps in memory.
-  Time ready = never;         // Since when nothing but the server's own work has held it up.
 };
 
 }  // namespace strake::coherence

@@ -80,7 +80,8 @@ std::optional<PendingReply> Session::next_pending_reply() {
       pending_replies_ < most_pending_replies && transport_->congested(pending_replies_);
   const bool may_build = pending_replies_ < most_pending_replies && !congested;
   auto [closed, urgent, long_view_waits, pending_reply] = mailbox.look(may_build);
-  if (may_build && long_view_waits && !pending_reply) pending_reply = next_long_reply();
+  if (may_build && long_view_waits && !pending_reply && !transport_->puts_off_long_reply())
+    pending_reply = mailbox.take_long_reply();
   if (closed) {
     auto [last, farewell] = mailbox.take_parting();
     // Later messages may have been skipped, and the notices that they called for have been dropped.
@@ -101,15 +102,6 @@ std::optional<PendingReply> Session::next_pending_reply() {
   return std::move(pending_reply);
 }
 
-std::optional<PendingReply> Session::next_long_reply() {
-  if (put_off_since_ == never) put_off_since_ = dependencies_.host.now();
-  if (transport_->puts_off_long_reply()) return std::nullopt;
-  auto pending_reply = holder_->mailbox.take_long_reply();
-  if (pending_reply) pending_reply->ready = put_off_since_;
-  put_off_since_ = never;
-  return pending_reply;
-}
-
 template <class Make>
 std::invoke_result_t<Make> Session::or_failure(Make make) const try {
   return make();
@@ -124,7 +116,6 @@ std::invoke_result_t<Make> Session::or_failure(Make make) const try {
 
 void Session::run(PendingReply pending_reply) {
   const Time began = dependencies_.host.now();
-  pending_reply.ready = std::min(pending_reply.ready, began);
   Job job{.kind = pending_reply.inquiry ? Job::Kind::inquiry : Job::Kind::reply_maker};
   if (pending_reply.bulk) job.kind = Job::Kind::scan;
   if (const auto* gathering = std::get_if<Gathering>(&pending_reply.work)) {
@@ -252,8 +243,6 @@ void Session::finish_pending_reply(const PendingReply& pending_reply, protocol::
   auto message = holder_->mailbox.compose(1, wish);
   if (!message) return;
   if (pages != nullptr) track(*gathering, *pages);
-  if (gathering != nullptr && gathering->fetch.bulk)
-    message->took.value = dependencies_.host.now() - pending_reply.ready;
   message->answers.push_back({pending_reply.request, std::move(reply)});
   send(std::move(*message));
 }

@@ -67,7 +67,6 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
 
   // Sends what is urgent, unless there is a pending reply whose reply will soon carry it.
   [[nodiscard]] std::optional<coherence::PendingReply> next_pending_reply();
-  [[nodiscard]] std::optional<coherence::PendingReply> next_long_reply() STRAKE_REQUIRES(latch_);
   void run(coherence::PendingReply pending_reply);
   // Says whether it could, without waiting for the disk.
   [[nodiscard]] bool try_finish(const coherence::PendingReply& pending_reply, Time began);
@@ -97,7 +96,6 @@ class Session final : public core::Responder, public std::enable_shared_from_thi
   protocol::MessageNumber seen_ STRAKE_GUARDED_BY(latch_) = 0;
   protocol::MessageNumber told_seen_ STRAKE_GUARDED_BY(latch_) = 0;  // In its last message.
   unsigned pending_replies_ STRAKE_GUARDED_BY(latch_) = 0;
-  Time put_off_since_ STRAKE_GUARDED_BY(latch_) = never;
   bool owes_message_ STRAKE_GUARDED_BY(latch_) = false;
   std::vector<PageId> with_redo_ STRAKE_GUARDED_BY(latch_);  // As its last fetch said.
   Time redo_until_ STRAKE_GUARDED_BY(latch_);

@@ -1,5 +1,6 @@
 #pragma once
 #include <algorithm>
+#include <utility>
 
 #include "base/time.hpp"
 #include "model/limits.hpp"
@@ -18,17 +19,20 @@ class ScanWindow {
   // It tolerates this much queueing, at least.
   void allow_queueing(Duration span) { tolerated_ = span; }
 
-  // A batch came `latency` after it was asked for. `awaited` if the program was ready before then.
-  // The server spent `server_time` on it.
-  void note(Duration latency, bool awaited, Duration server_time = {}) {
+  // A batch has come. `awaited` if the program was ready before then.
+  void note(Time asked, Time came, bool awaited) {
+    const Duration latency = came - asked;
+    const bool followed_closely = came - std::exchange(last_came_, came) < pages_ * quick_page;
+    spaced_ = followed_closely ? 0 : spaced_ + 1;
     best_latency_ = std::min(best_latency_, latency);
     const Duration queueing = latency - best_latency_;
     const Duration allowed = std::max(tolerated_, best_latency_ / 4);
     unawaited_ = awaited ? 0 : unawaited_ + 1;
-    // Tiny batches would only make a busy server busier. Those in flight may each wait in turn.
-    const Duration excused = std::min(int{batches} * server_time, longest_at_server);
-    if (queueing - excused >= std::max(long_queueing, allowed)) {
-      pages_ = std::max(pages_ / 2, 1U);
+    if (queueing >= std::max(long_queueing, allowed)) {
+      // A busy server or workstation passes batches on in bunches, and tiny ones would only make it
+      // busier. A slow link or disk spaces them out.
+      const bool is_slow = spaced_ >= batches || queueing >= longest_queueing;
+      pages_ = std::max(pages_ / 2, is_slow ? 1U : std::min(2 * pages_, usual_least));
     } else if (queueing >= allowed || unawaited_ > 2 * batches) {
       if (pages_ > usual_least) pages_ = std::max(pages_ - (pages_ / 8), usual_least);
     } else if (awaited) {
@@ -37,17 +41,20 @@ class ScanWindow {
   }
 
  private:
-  // Only a slow link queues a few pages for so long.
   static constexpr Duration long_queueing = std::chrono::milliseconds(10);
   // Past this, requests are in danger of timing out.
-  static constexpr Duration longest_at_server = std::chrono::seconds(1);
+  static constexpr Duration longest_queueing = std::chrono::seconds(1);
   static constexpr std::uint32_t usual_least = 8;  // Fewer cost more in messages than in bytes.
+  // A link that carries a page in this time does not queue the usual least for long.
+  static constexpr Duration quick_page = long_queueing / (batches * usual_least);
   static constexpr std::uint32_t most = limits::reply_bytes / limits::page;
   static_assert(most <= limits::pages_per_fetch);
 
   Duration tolerated_ = std::chrono::milliseconds(1);
   std::uint32_t pages_ = usual_least;
-  std::size_t unawaited_ = 0;  // Batches in a row.
+  std::size_t unawaited_ = 0;     // Batches in a row.
+  std::size_t spaced_ = batches;  // Likewise: those that did not follow the last closely.
+  Time last_came_;
   Duration best_latency_ = Duration::max();
 };
 

@@ -41,7 +41,7 @@ std::vector<protocol::PageReply> PageStream::await(Participant::Lock& lock, Batc
     }
     bytes += page.content.size();
   }
-  window_.note(batch.call->answered - batch.call->sent, awaited, batch.call->server_time);
+  window_.note(batch.call->sent, batch.call->answered, awaited);
   last_page_bytes_ = bytes / pages.size();
   if (keeps_) reader_.keep_if_room(pages);
   return std::move(pages);

@@ -17,7 +17,6 @@ struct Call {
   Time still_here;  // When it was last seen waiting for the link, so the answer is no older.
   LinkProgress link_progress;
   Time answered;
-  Duration server_time{};    // Of a scan's fetch, as the server tells it.
   std::uint64_t round = 0;   // One more than the round trips that had ended when it was sent.
   std::size_t expected = 0;  // The kind of Reply, unless that is a Failure.
   // In a Pages reply, each page's `content` and `covers` have been completed from its base.

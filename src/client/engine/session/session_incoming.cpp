@@ -115,10 +115,7 @@ bool Session::receive(ServerMessage message, Time now) {
   seen_ = message.seen;
   cache_.note_seen(message.seen);
   if (message.held_back != 0) note_held_back(message.held_back);
-  for (Answer& answer : message.answers) {
-    if (message.took.value) call_for(answer).server_time = *message.took.value;
-    finish(std::move(answer), message.seen, now);
-  }
+  for (Answer& answer : message.answers) finish(std::move(answer), message.seen, now);
   horizon_ = message.visible;
   cache_policy_.untrack_idle(horizon_);
   cache_.trim();

@@ -120,9 +120,20 @@ bool Connection::congested(unsigned under_way) {
 }
 
 bool Connection::puts_off_long_reply() {
-  if (may_build_long_.exchange(false)) return false;
-  continue_later(Work::bulk);
-  return true;
+  const Latched hold(latch_);
+  const bool puts_off = long_replies_left_ == 0;
+  puts_off ? continue_later(Work::bulk) : void(--long_replies_left_);
+  return puts_off;
+}
+
+void Connection::build_long_replies() {
+  const auto allow = [this](std::size_t replies) {
+    const Latched hold(latch_);
+    long_replies_left_ = replies;
+  };
+  allow(messages_per_turn);
+  host_.use_service([this] { respond(); });
+  allow(0);
 }
 
 void Connection::wake() {
@@ -181,16 +192,15 @@ void Connection::run(Reasons reasons) {
       const Latched hold(latch_);
       watch(incoming_client_->channel->descriptor());
     }
-    if (write(reasons) || (reasons & (reason::woken | reason::bulk)) != 0) {
-      may_build_long_ = (reasons & reason::bulk) != 0;
+    if (write(reasons) || (reasons & reason::woken) != 0) {
       host_.use_service([this] { respond(); });
-      may_build_long_ = false;
     }
     if ((reasons & reason::woken) != 0) {
       const Latched hold(latch_);
       if (last_words_) ending_ = true;
     }
     read(reasons);
+    if ((reasons & reason::bulk) != 0) build_long_replies();
   } catch (const Malformed& error) {
     const auto why = fmt::format("the server cannot accept a message: {}", error.what());
     complain(peer_.address, why);

@@ -53,6 +53,7 @@ class Connection final : public Task, public serving::Transport {
   void run(Reasons reasons) override;
   // Starts the memory misses of a turn, so that they overlap with each other and with its read.
   void warm_up() const;
+  void build_long_replies();
   // Says whether the service should hear that it may build pages again.
   [[nodiscard]] bool write(Reasons reasons);
   void read(Reasons reasons);
@@ -97,10 +98,9 @@ class Connection final : public Task, public serving::Transport {
   Time listen_at_;               // But for heartbeats, from then on.
   bool may_start_view_ = false;  // Its turn in the backlog has come.
 
-  std::atomic<bool> may_build_long_ = false;  // It is in its turn for bulk work.
-  std::atomic<bool> ousted_ = false;          // By the pool.
-  std::atomic<bool> ending_ = false;          // Changes under the latch.
-  std::atomic<bool> held_back_ = false;       // It wants a turn once another reply has been built.
+  std::atomic<bool> ousted_ = false;     // By the pool.
+  std::atomic<bool> ending_ = false;     // Changes under the latch.
+  std::atomic<bool> held_back_ = false;  // It wants a turn once another reply has been built.
   // The size of a large message, until the service has taken it in. No other follows meanwhile.
   std::atomic<std::size_t> untaken_ = 0;
   std::atomic<std::size_t> unbuilt_ = 0;  // What the service keeps for its replies, when last seen.
@@ -113,7 +113,8 @@ class Connection final : public Task, public serving::Transport {
   std::optional<protocol::Failure> last_words_ STRAKE_GUARDED_BY(latch_);
   // Nothing is sent until the socket is watched, so a client is welcomed only if it can be served.
   net::Channel::Flow flow_ STRAKE_GUARDED_BY(latch_) = net::Channel::Flow::blocked;
-  bool pages_wait_ STRAKE_GUARDED_BY(latch_) = false;  // For the socket to drain.
+  std::size_t long_replies_left_ STRAKE_GUARDED_BY(latch_) = 0;  // In its turn for bulk work.
+  bool pages_wait_ STRAKE_GUARDED_BY(latch_) = false;            // For the socket to drain.
 };
 
 }  // namespace strake::server
