@@ -36,6 +36,12 @@ class Program : public testing::Test {
   test::ServerProcess server;
 };
 
+TEST_F(Program, LatecomersOpenTheirWork) {
+  const json result = result_with_edits(run_command("shift --check-rate 10000"));
+  EXPECT_GT(result["opening"]["offered"], 0);
+  EXPECT_EQ(result["wrong_answers"], 0);
+}
+
 TEST_F(Program, RunsEveryProfileAndVariantOnOneModel) {
   for (const std::string words : {"yard --uniform --burst 2", "storm --move-hot-set 0.3",
                                   "stall --drift 100 --large-save 1 --far-ms 10"}) {

@@ -63,6 +63,21 @@ TEST(Workload, YardAtPeak) {
   EXPECT_NEAR(census.views_astray / census.views, 0.03, 0.003);
 }
 
+TEST(Workload, AtAChangeOfShiftThreeClientsInFourOpenTheirWorkAndTheRestCarryThePeak) {
+  const Workload workload{.profile = Profile::shift, .seconds = 5, .seed = 1};
+  std::map<Job, double> jobs;
+  for (ClientNumber client = 0; client < workload.engineers; ++client) {
+    for (Arrivals next(workload, client); !next.over(); next.advance(workload)) {
+      ++jobs[next.job()];
+      if (next.job() != Job::opening) continue;
+      EXPECT_EQ((next.at() - workload.start()) / std::chrono::seconds(1), 0);
+    }
+  }
+  EXPECT_EQ(jobs[Job::opening], 1500);
+  EXPECT_NEAR(jobs[Job::view] / 10, 30'000, 300);
+  EXPECT_NEAR((jobs[Job::edit] + jobs[Job::hot_edit]) / 10, 4000, 100);
+}
+
 TEST(Workload, InAStormEveryTransactionReadsTheHotPage) {
   const Census census({.profile = Profile::storm, .warmup_seconds = 0, .seconds = 1, .seed = 1});
   EXPECT_EQ(census.top_readers, census.views + census.edits);

@@ -138,8 +138,14 @@ TEST_F(Streaming, AScanPushesNothingOut) {
   EXPECT_LT(reuse(), 5000);
 }
 
-std::uint32_t batch_after(client::ScanWindow& window, Duration latency, bool awaited) {
-  for (int i = 0; i < 100; ++i) window.note(latency, awaited);
+// Batches come `together` at a time, as fast as those in flight allow.
+std::uint32_t batch_after(client::ScanWindow& window, Duration latency, bool awaited,
+                          int together = 1) {
+  static Time now;
+  for (int i = 0; i < 100; ++i) {
+    if (i % together == 0) now += latency * together / int{client::ScanWindow::batches};
+    window.note(now - latency, now, awaited);
+  }
   return window.batch_pages();
 }
 
@@ -150,6 +156,14 @@ TEST(ScanWindow, T17HoldsNoMoreThanTheProgramAndTheLinkCanUse) {
   EXPECT_EQ(batch_after(window, 300us, true), 64);
   EXPECT_EQ(batch_after(window, 3ms, true), 8);
   EXPECT_EQ(batch_after(window, 100ms, true), 1);
+}
+
+TEST(ScanWindow, KeepsBatchesWorthAMessageWhileOnlyTheServerIsBusy) {
+  client::ScanWindow window;
+  ASSERT_EQ(batch_after(window, 300us, true), 64);
+  EXPECT_EQ(batch_after(window, 100ms, true, /*together=*/4), 8);
+  EXPECT_EQ(batch_after(window, 2s, true, /*together=*/4), 1);
+  EXPECT_EQ(batch_after(window, 100ms, true, /*together=*/4), 8);
 }
 
 }  // namespace

@@ -157,6 +157,41 @@ TEST_F(Turns, OfWorkThatHasBegunAlternateWithTheBacklog) {
   EXPECT_THAT(order, testing::AnyOf("bfbfff", "fbfbff"));
 }
 
+TEST_F(Turns, OfBulkWorkGiveWayToAllOthers) {
+  using Work = PendingReply::Work;
+  constexpr int each = 100;
+  Duration took{};
+  const Time began = LeaseClock::now();
+  start(1);
+  std::vector<std::shared_ptr<PendingReply>> tasks;
+  for (const char letter : std::string(each, 'b') + std::string(each, 's')) {
+    tasks.push_back(add_unwatched([&, letter](PendingReply& /*task*/, Reasons /*reasons*/) {
+      order += letter;
+      if (letter == 's') took = LeaseClock::now() - began;
+      ++turns;
+    }));
+  }
+  add_unwatched([tasks](PendingReply& /*task*/, Reasons /*reasons*/) {
+    for (int i = 0; i < 2 * each; ++i)
+      tasks[i]->continue_later(i < each ? Work::bulk : Work::begun);
+  })->continue_later();
+  ASSERT_TRUE(eventually([&] { return turns == 2 * each; }));
+  workers.reset();
+  const auto passed = std::ranges::count(order.substr(0, order.rfind('s')), 'b');
+  EXPECT_LE(passed, 1 + took / server::Workers::fresh_work_interval);
+}
+
+TEST_F(Turns, OfBulkWorkGoOnThoughThereIsAlwaysNews) {
+  start(1);
+  add([](PendingReply& self, Reasons /*reasons*/) { self.wake(); })->wake();
+  add_unwatched([this](PendingReply& self, Reasons reasons) {
+    EXPECT_EQ(reasons, reason::bulk);
+    if (++turns < 10) self.continue_later(PendingReply::Work::bulk);
+  })->continue_later(PendingReply::Work::bulk);
+  EXPECT_TRUE(eventually([&] { return turns == 10; }));
+  workers.reset();
+}
+
 TEST_F(Turns, OfTheBacklogGoToAnyWorker) {
   std::latch released(1);
   std::atomic<int> held = 0;

@@ -78,7 +78,7 @@ bool ClientSocket::congested(unsigned /*under_way*/) {
   return true;
 }
 
-bool ClientSocket::puts_off_long_reply() {
+bool ClientSocket::puts_off_large_reply() {
   if (std::exchange(has_spare_time_, false)) return false;
   if (std::exchange(awaits_spare_time_, true)) return true;
   owner_.hand_over([self = shared_from_this()] {

@@ -46,7 +46,7 @@ class ClientSocket final : public serving::Transport,
 
   void send(const protocol::ServerFrame& frame) override;
   bool congested(unsigned under_way) override;
-  bool puts_off_long_reply() override;
+  bool puts_off_large_reply() override;
   void wake() override;
   void resume() override;
   void close() override;

@@ -15,7 +15,7 @@ constexpr std::size_t few_records = 4;
 // Each holder has its own copy of a notice. If that has many ranges, and they come to this many in
 // all, it names the whole page. That fails updates that have read its other objects.
 constexpr std::size_t most_ranges_for_all = 1 << 16;
-constexpr std::size_t most_pages_of_a_short_view = limits::reply_bytes / limits::page;
+constexpr std::size_t most_pages_of_a_small_view = limits::reply_bytes / limits::page;
 
 bool is_ready(const protocol::Answer& answer, CommitNumber visible) {
   const auto* committed = std::get_if<protocol::Committed>(&answer.reply);
@@ -77,15 +77,15 @@ void Mailbox::note_heartbeat(Time heard) {
 Mailbox::Outlook Mailbox::look(bool take_pending_reply) {
   const Latched latched(latch_);
   Outlook outlook{
-      .closed = closed_, .urgent = is_urgent(), .long_view_waits = !long_replies_.empty()};
+      .closed = closed_, .urgent = is_urgent(), .large_view_waits = !large_replies_.empty()};
   if (take_pending_reply && !pending_replies_.empty())
     outlook.pending_reply = pending_replies_.pop();
   return outlook;
 }
 
-std::optional<PendingReply> Mailbox::take_long_reply() {
+std::optional<PendingReply> Mailbox::take_large_reply() {
   const Latched latched(latch_);
-  return long_replies_.empty() ? std::nullopt : std::optional(long_replies_.pop());
+  return large_replies_.empty() ? std::nullopt : std::optional(large_replies_.pop());
 }
 
 bool Mailbox::is_urgent() const {
@@ -141,9 +141,9 @@ void Mailbox::post(PendingReply pending_reply) {
     gathering->checks_images = fetch.bulk && view->for_backup;
     view->new_pages += std::ranges::count_if(
         fetch.pages, [](const protocol::PageRequest& page) { return !page.base; });
-    pending_reply.of_long_view = fetch.bulk || view->new_pages > most_pages_of_a_short_view;
+    pending_reply.of_large_view = fetch.bulk || view->new_pages > most_pages_of_a_small_view;
   }
-  (pending_reply.of_long_view ? long_replies_ : pending_replies_).push(std::move(pending_reply));
+  (pending_reply.of_large_view ? large_replies_ : pending_replies_).push(std::move(pending_reply));
 }
 
 void Mailbox::post(protocol::Loss loss) {
@@ -253,13 +253,13 @@ bool Mailbox::has_unsent_recall() const {
 
 std::size_t Mailbox::waiting_bytes() const {
   const Latched latched(latch_);
-  return pending_replies_.weight() + long_replies_.weight();
+  return pending_replies_.weight() + large_replies_.weight();
 }
 
 MessageNumber Mailbox::first_waiting() const {
   const Latched latched(latch_);
   const MessageNumber one = pending_replies_.first_request();
-  const MessageNumber other = long_replies_.first_request();
+  const MessageNumber other = large_replies_.first_request();
   return one == 0 || other == 0 ? std::max(one, other) : std::min(one, other);
 }
 
@@ -362,7 +362,7 @@ void Mailbox::drop_all() {
   changes_.clear();
   answers_.clear();
   pending_replies_.clear();
-  long_replies_.clear();
+  large_replies_.clear();
   views_.clear();
 }
 

@@ -30,10 +30,10 @@ using ReplyMaker = std::function<protocol::Reply(Store&, core::HostServices*)>;
 struct PendingReply {
   protocol::MessageNumber request = 0;
   std::variant<Gathering, ReplyMaker> work;
-  bool of_long_view = false;  // The mailbox sets this.
-  bool inquiry = false;       // A verdict or the status, which must not wait for a sick page file.
-  bool bulk = false;          // A reply maker that gives way as a scan does.
-  std::size_t weight = 0;     // The bytes that a reply maker keeps in memory.
+  bool of_large_view = false;  // The mailbox sets this.
+  bool inquiry = false;        // A verdict or the status, which must not wait for a sick page file.
+  bool bulk = false;           // A reply maker that gives way as a scan does.
+  std::size_t weight = 0;      // The bytes that a reply maker keeps in memory.
 };
 
 }  // namespace strake::coherence

@@ -36,9 +36,9 @@ class Transport {
   // If true, no more pages are built, and the host calls respond() once it has drained. Small
   // replies still go. `under_way` of the session's replies are being built already.
   [[nodiscard]] virtual bool congested(unsigned under_way) = 0;
-  // Asked before each reply of a long view is built. If true, the host has other work to do first,
+  // Asked before each reply of a large view is built. If true, the host has other work to do first,
   // and calls respond() after that.
-  [[nodiscard]] virtual bool puts_off_long_reply() { return false; }
+  [[nodiscard]] virtual bool puts_off_large_reply() { return false; }
   // Called with no latch held. Some thread must call respond() soon, which may be this one, at
   // once.
   virtual void wake() = 0;

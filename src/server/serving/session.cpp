@@ -79,9 +79,9 @@ std::optional<PendingReply> Session::next_pending_reply() {
   const bool congested =
       pending_replies_ < most_pending_replies && transport_->congested(pending_replies_);
   const bool may_build = pending_replies_ < most_pending_replies && !congested;
-  auto [closed, urgent, long_view_waits, pending_reply] = mailbox.look(may_build);
-  if (may_build && long_view_waits && !pending_reply && !transport_->puts_off_long_reply())
-    pending_reply = mailbox.take_long_reply();
+  auto [closed, urgent, large_view_waits, pending_reply] = mailbox.look(may_build);
+  if (may_build && large_view_waits && !pending_reply && !transport_->puts_off_large_reply())
+    pending_reply = mailbox.take_large_reply();
   if (closed) {
     auto [last, farewell] = mailbox.take_parting();
     // Later messages may have been skipped, and the notices that they called for have been dropped.
@@ -121,7 +121,7 @@ void Session::run(PendingReply pending_reply) {
   if (const auto* gathering = std::get_if<Gathering>(&pending_reply.work)) {
     // An update's scan has not waited for spare time, so it is not built here.
     const bool is_for_here =
-        !gathering->fetch.bulk || (pending_reply.of_long_view && !gathering->checks_images);
+        !gathering->fetch.bulk || (pending_reply.of_large_view && !gathering->checks_images);
     if (is_for_here && try_finish(pending_reply, began)) return;
     job = {.kind = gathering->fetch.bulk ? Job::Kind::scan : Job::Kind::fetch,
            .state = gathering->state.commit(),

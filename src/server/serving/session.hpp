@@ -29,7 +29,7 @@ struct Dependencies {
 //    notice or a recall never overtakes the page that it concerns, nor rides with it (N5).
 // 3. Evictions take effect under the same latch, and only then is their message `seen` (N7, N8).
 // 4. Few pending replies are under way at a time, and none begins while the connection is
-//    congested. Small replies do not wait for them. A long view's begin only as the host allows.
+//    congested. Small replies do not wait for them. A large view's begin only as the host allows.
 class Session final : public core::Responder, public std::enable_shared_from_this<Session> {
  public:
   Session(const Dependencies& dependencies, std::shared_ptr<Transport> transport)

@@ -119,17 +119,17 @@ bool Connection::congested(unsigned under_way) {
   return true;
 }
 
-bool Connection::puts_off_long_reply() {
+bool Connection::puts_off_large_reply() {
   const Latched hold(latch_);
-  const bool puts_off = long_replies_left_ == 0;
-  puts_off ? continue_later(Work::bulk) : void(--long_replies_left_);
+  const bool puts_off = large_replies_left_ == 0;
+  puts_off ? continue_later(Work::bulk) : void(--large_replies_left_);
   return puts_off;
 }
 
-void Connection::build_long_replies() {
+void Connection::build_large_replies() {
   const auto allow = [this](std::size_t replies) {
     const Latched hold(latch_);
-    long_replies_left_ = replies;
+    large_replies_left_ = replies;
   };
   allow(messages_per_turn);
   host_.use_service([this] { respond(); });
@@ -200,7 +200,7 @@ void Connection::run(Reasons reasons) {
       if (last_words_) ending_ = true;
     }
     read(reasons);
-    if ((reasons & reason::bulk) != 0) build_long_replies();
+    if ((reasons & reason::bulk) != 0) build_large_replies();
   } catch (const Malformed& error) {
     const auto why = fmt::format("the server cannot accept a message: {}", error.what());
     complain(peer_.address, why);

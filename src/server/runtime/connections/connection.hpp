@@ -43,7 +43,7 @@ class Connection final : public Task, public serving::Transport {
  private:
   void send(const protocol::ServerFrame& frame) override;
   bool congested(unsigned under_way) override;
-  bool puts_off_long_reply() override;
+  bool puts_off_large_reply() override;
   void wake() override;
   void resume() override;
   void close() override;
@@ -53,7 +53,7 @@ class Connection final : public Task, public serving::Transport {
   void run(Reasons reasons) override;
   // Starts the memory misses of a turn, so that they overlap with each other and with its read.
   void warm_up() const;
-  void build_long_replies();
+  void build_large_replies();
   // Says whether the service should hear that it may build pages again.
   [[nodiscard]] bool write(Reasons reasons);
   void read(Reasons reasons);
@@ -113,8 +113,8 @@ class Connection final : public Task, public serving::Transport {
   std::optional<protocol::Failure> last_words_ STRAKE_GUARDED_BY(latch_);
   // Nothing is sent until the socket is watched, so a client is welcomed only if it can be served.
   net::Channel::Flow flow_ STRAKE_GUARDED_BY(latch_) = net::Channel::Flow::blocked;
-  std::size_t long_replies_left_ STRAKE_GUARDED_BY(latch_) = 0;  // In its turn for bulk work.
-  bool pages_wait_ STRAKE_GUARDED_BY(latch_) = false;            // For the socket to drain.
+  std::size_t large_replies_left_ STRAKE_GUARDED_BY(latch_) = 0;  // In its turn for bulk work.
+  bool pages_wait_ STRAKE_GUARDED_BY(latch_) = false;             // For the socket to drain.
 };
 
 }  // namespace strake::server
