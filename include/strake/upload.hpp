@@ -12,7 +12,7 @@ class Staging;
 
 // The bytes of a large object on their way to the server, sent a few megabytes at a time. Nobody
 // sees them until a transaction that passed the upload to create() or write() commits. That commit
-// is small, and the transaction can be rerun. An upload is good for one commit.
+// is small, and the transaction can be rerun. An upload makes one object, once.
 //
 // Ownership  Move-only. It keeps the connection open. Unless it was published, it is discarded
 //            once it and the transactions given it are gone or, if its session ends, when some

@@ -146,6 +146,7 @@ TEST_F(ManyUploads, R3NorDoesOneThatIsGivenAgainCountAsAWrite) {
   txn.write(p, upload);
   txn.roll_back(start);
   EXPECT_NO_THROW(txn.write(p, upload));
+  txn.roll_back(start);
   EXPECT_NO_THROW(txn.write(q, upload));
 }
 

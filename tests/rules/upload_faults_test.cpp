@@ -181,6 +181,22 @@ TEST_F(UploadFault, ASmallOneIsGoodForOneCommitToo) {
   }
 }
 
+TEST_F(UploadFault, OneOfAnySizeMakesOneObject) {
+  for (const std::size_t size : {std::size_t{4}, 3 * limits::mib}) {
+    Upload upload = a.db.upload();
+    upload.append(bytes_of(std::string(size, 'm')));
+    a.db.update([&](Transaction& tx) {
+      const Savepoint before = tx.savepoint();
+      tx.write(q, upload);
+      tx.roll_back(before);
+      tx.write(p, upload);
+      EXPECT_THROW(tx.write(q, upload), NotFound);
+    });
+    EXPECT_EQ(truth(p).size(), size);
+    EXPECT_EQ(truth(q), "0");
+  }
+}
+
 TEST_F(UploadFault, MG4EvenIfTheProgramNeverLearnsOfThatCommit) {
   for (const Direction lost : {to_client, to_server}) {
     Upload upload = a.db.upload();

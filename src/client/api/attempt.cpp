@@ -68,7 +68,10 @@ void Attempt::restore(Mark mark) {
   }
   open_->erased.resize(mark.erased);
   open_->published.resize(mark.published);
-  open_->small_uploads.resize(mark.small_uploads);
+  for (auto& uploads = open_->small_uploads; uploads.size() > mark.small_uploads;
+       uploads.pop_back()) {
+    open_->carried.erase(uploads.back().get());
+  }
   open_->dropped.resize(mark.dropped);
   open_->objects.outdate_all();
   open_->editor.gaps().clear();

@@ -31,6 +31,7 @@ class Attempt {
     std::vector<ObjectId> erased{};                           // One at a time, not with their file.
     std::vector<ObjectId> published{};  // The records of uploads, which are still listed.
     std::vector<std::shared_ptr<Staging>> small_uploads{};  // No record limits them to one commit.
+    HashSet<const Staging*> carried{};                      // The same, as a set.
     std::vector<FileId> dropped{};
     std::list<std::shared_ptr<void>> cursors{};
 

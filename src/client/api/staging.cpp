@@ -190,6 +190,7 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
   check_intact();
   if (open.client != client_) throw Misuse("an upload belongs to the Database that made it");
   check_unspent();
+  if (open.carried.contains(this)) gone();
   offered_ = true;
   open.uploads.push_back(shared_from_this());
   // Sending the tail first takes a commit, so the transaction carries as many as it may. Past
@@ -214,7 +215,9 @@ void Staging::publish(Attempt::Open& open, ObjectId id, const std::optional<Obje
     open.work.set_aside(bytes_to_unlist);
     open.published.push_back(record_.value());
   }
-  if (carried_whole_) open.small_uploads.push_back(shared_from_this());
+  if (!carried_whole_) return;
+  open.small_uploads.push_back(shared_from_this());
+  open.carried.insert(this);
 }
 
 void Staging::check_unspent(const std::optional<TransactionId>& commit) {
