@@ -24,7 +24,7 @@ public sealed unsafe class Claim : IDisposable
         return held != 0;
     }
 
-    /// <summary>Frees the objects. If the claim was lost, this also ends its check on later commits.</summary>
+    /// <summary>Frees the objects. If it was lost, a save over an earlier change is still refused.</summary>
     public void Release(CancellationToken cancellationToken = default)
     {
         if (!handle.IsOpen) return;

@@ -93,4 +93,4 @@ groups:
         expr: strake_check_out_bytes > 0.4 * 3 * 1024^2
         labels: {severity: warning}
         annotations:
-          summary: New check-outs may soon be refused for lack of room. Run `strake check-out list`.
+          summary: New check-outs may soon be refused for lack of room. Run `strake check-out list`, also with `--ended`.

@@ -18,8 +18,10 @@ class Client;
 //            would overwrite another's change to one of its objects throws ClaimLost. A later claim
 //            of that object inherits this check, even if the lost Claim is then destroyed. Under
 //            that claim, a save passes once the lost one has caused ClaimLost or said false to
-//            held(), and the thread that took it, or that saves, has read the change. release()
-//            ends its check, for commits that begin afterwards. Nothing here throws.
+//            held(), and the thread that took it, or that saves, has read the change.
+//            Once it is released, or destroyed and not inherited, only earlier changes count, and a
+//            save needs no new claim. Under one, any thread may then read what a save was refused
+//            for. The connection's next commit to an object ends its check. Nothing here throws.
 class Claim {
  public:
   Claim() = default;  // Holds nothing.
@@ -32,6 +34,7 @@ class Claim {
   // every answer takes over 5 s, the claim is lost. The timeout does not run while a slow link
   // carries what is ahead of the question, so this can wait for longer.
   [[nodiscard]] bool held() const;
+  // Like destruction, it waits for the server. For a lost claim, it asks what has changed.
   void release() noexcept;
 
  private:

@@ -346,8 +346,7 @@ strake_code strake_scan_next(strake_scan* scan, const strake_entry** entry);
 strake_code strake_claim_objects(strake_db* db, const strake_object_id* ids, size_t count,
                                  const char* label, strake_claim** claim);
 strake_code strake_claim_held(strake_claim* claim, int32_t* held);
-/* As Claim::release(), which also ends its check if it was lost. The handle must still be closed.
- */
+/* As Claim::release(). The handle must still be closed. */
 strake_code strake_claim_release(strake_claim* claim);
 
 /* Check-outs */

@@ -12,4 +12,5 @@
 
 **Cost.** On a long trail, up to twice the round trips of the histories alone.
 
-**Later (WH1).** The server came to limit the runs of objects in that request, and not its pages. A save of over 200,000 scattered objects then ended its session. It now leaves out the forward reading past that many objects. No test covers this.
+**Later (WH1).** The server came to limit the runs of objects in that request, and not its pages. A save of over 200,000 scattered objects then ended its session. Leaving out the forward reading past that many made it take 101 s. Now it asks about 200,000 objects at a time, and has no special case.
+`LostClaim.SeveralThatTogetherPassAWatchsLimitAreCheckedInAFewRoundTrips` took 12,632 round trips before, and allows 100.

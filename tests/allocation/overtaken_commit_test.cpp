@@ -24,7 +24,7 @@ TEST_F(OvertakenCommit, IsCheckedAgainstAClaimThatIsReleasedAfterItBegan) {
   before_allocation = nullptr;
   EXPECT_TRUE(released);
   EXPECT_EQ(truth(p), "B");
-  a.write({p}, "unchecked");
+  a.write({p}, a.read(p) + ", merged");
 }
 
 }  // namespace

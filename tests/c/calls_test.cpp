@@ -232,7 +232,7 @@ TEST_F(CCalls, ClaimAndMeetClaims) {
   EXPECT_EQ(strake_last_error()->retryable, 0);
 }
 
-TEST_F(CCalls, LE5ReleasingALostClaimEndsTheCheckThatAnotherInherited) {
+TEST_F(CCalls, LE5ALostClaimCanBeReleasedBeforeItsHandleIsClosed) {
   strake_claim* lost = nullptr;
   strake_claim* again = nullptr;
   EXPECT_OK(strake_claim_objects(c_db, &bolt, 1, nullptr, &lost));
@@ -243,7 +243,13 @@ TEST_F(CCalls, LE5ReleasingALostClaimEndsTheCheckThatAnotherInherited) {
   const auto save = [&](strake_txn* txn) { return strake_write(txn, bolt, strake_text("mine")); };
   EXPECT_FAILS(update(save), STRAKE_CLAIM_LOST, "was lost");
   EXPECT_OK(strake_claim_release(keep(lost)));
-  EXPECT_OK(update(save));
+  EXPECT_OK(strake_claim_release(again));
+  EXPECT_FAILS(update(save), STRAKE_CLAIM_LOST, "was lost");
+  EXPECT_OK(update([&](strake_txn* txn) {
+    strake_bytes theirs{};
+    const strake_code code = strake_read(txn, bolt, &theirs);
+    return code == STRAKE_OK ? save(txn) : code;
+  }));
 }
 
 TEST_F(CCalls, LE5NoLabelIsCutShort) {

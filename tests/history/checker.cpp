@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <queue>
+#include <set>
 
 #include <fmt/format.h>
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -281,16 +282,35 @@ class Checker {
     }
   }
 
+  // When the process asked for the oldest claim that can have caused the refusal. One that it has
+  // let go of is checked until it next writes the object.
+  Duration oldest_checked_claim(const Refusal& refusal, const auto& first_known) const {
+    const Key key{Key::Space::object, fmt::underlying(refusal.object)};
+    const auto writes_it = [&](const Operation& it) { return it.key == key && !is_read(it); };
+    Duration saved = Duration::min();
+    for (const auto& [commit, writer] : writers_) {
+      if (writer->process == refusal.process &&
+          first_known.at(*writer->id) + options_.clock_error < refusal.from &&
+          std::ranges::any_of(writer->operations, writes_it)) {
+        saved = std::max(saved, writer->begin);
+      }
+    }
+    std::set<Duration> asked;
+    each<Holding>([&](const Holding& it) {
+      if (it.process == refusal.process && it.object == refusal.object &&
+          it.granted < refusal.from) {
+        asked.insert(it.asked);
+      }
+    });
+    if (asked.empty()) return Duration::min();
+    const auto later = asked.upper_bound(saved);
+    return later == asked.begin() ? *later : *std::prev(later);
+  }
+
   void check_refusals() {
     const auto first_known = first_answers();
     each<Refusal>([&](const Refusal& refusal) {
-      Duration claimed = Duration::min();
-      each<Holding>([&](const Holding& it) {
-        if (it.process == refusal.process && it.object == refusal.object &&
-            it.granted < refusal.from) {
-          claimed = std::max(claimed, it.asked);
-        }
-      });
+      const Duration claimed = oldest_checked_claim(refusal, first_known);
       const Key key{Key::Space::object, fmt::underlying(refusal.object)};
       // Where the server cannot tell, so does a neighbour's, even by the same process.
       const auto changes_it = [&](const Operation& it) {

@@ -90,5 +90,49 @@ TEST_F(KeptCheckOuts, CommandsListBreakAndForgetThem) {
   EXPECT_EQ(ask({"check-out", "list"}).out, "");
 }
 
+TEST_F(KeptCheckOuts, CommandsListAndPurgeWhatIsKeptOfEndedOnes) {
+  const CheckOutNumber standing = ana.check_out(parts[1]);
+  const std::string url = server.add_user("cy", "read-write");
+  const std::string number = std::to_string(Database::connect(url).check_out(parts[0]));
+  ASSERT_THAT(ask({"check-out", "forget", number}), succeeds());
+  EXPECT_THAT(
+      ask({"check-out", "list", "--ended"}).out,
+      testing::MatchesRegex(number + ": cy since 20.*Z, ended by admin\n  objects: [0-9]+\n"));
+  EXPECT_THAT(ask({"check-out", "purge", std::to_string(standing)}).err,
+              HasSubstr("no ended check-out"));
+  EXPECT_THAT(run_at(url, {"check-out", "purge", number}).err, HasSubstr("administrator"));
+  EXPECT_THAT(ask({"check-out", "purge", number}), succeeds());
+  server.restart();
+  EXPECT_EQ(ask({"check-out", "list", "--ended"}).out, "");
+  EXPECT_EQ(db.check_outs().size(), 1U);
+  Database restarted = Database::connect(url);
+  set(restarted, parts[0], "yes");
+}
+
+TEST_F(KeptCheckOuts, OneThatTheArchiveShowsARestoreToUndoRefusesARestartedTool) {
+  const std::string url = server.add_user("cy", "read-write");
+  std::optional<Database> tool = Database::connect(url);
+  std::ignore = tool->check_out(parts[0]);
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  const CommitNumber until =
+      db.update_numbered([&](Transaction& tx) { tx.add(parts[1000], 0, 1); }).commit.value_or(0);
+  const ObjectId later =
+      db.update([](Transaction& tx) { return tx.create(tx.create_file("new"), {}); });
+  std::ignore = tool->check_out(std::array{parts[1], later});
+  tool->check_in(tool->check_out(parts[2]));
+  db.forget_check_out(tool->check_out(parts[3]));
+  tool.reset();
+  replace_database({"restore", "--archive", archive, "--until", std::to_string(until), backup});
+  tool = Database::connect(url);
+  for (const int undone : {1, 3}) {
+    set(ana, parts[undone], "a colleague's");
+    EXPECT_THROW(set(*tool, parts[undone], "old draft"), ClaimLost);
+  }
+  for (const int safe : {0, 2}) set(*tool, parts[safe], "yes");
+  EXPECT_EQ(tool->check_outs().size(), 1U);
+  std::ignore = tool->check_out(parts[1]);
+  set(*tool, parts[1], "merged");
+}
+
 }  // namespace
 }  // namespace strake::test

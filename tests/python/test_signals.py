@@ -130,11 +130,12 @@ class LateSignals(ServerTest):
         self.assertRaises(strake.ClaimLost, db.update, lambda tx: tx.write(self.bolt, b"draft"))
         db.update(lambda tx: tx.write(self.bolt, b"merged"))
 
-    def test_releasing_a_lost_claim_ends_the_check_that_another_inherited(self):
+    def test_a_lost_claim_that_is_released_still_refuses_an_old_draft(self):
         db, lost = self.lose_claim_to_another()
         with db.claim(self.bolt):
             lost.release()
-            db.update(lambda tx: tx.write(self.bolt, b"unchecked"))
+            self.assertRaises(strake.ClaimLost, db.update, lambda tx: tx.write(self.bolt, b"draft"))
+            db.update(lambda tx: tx.write(self.bolt, tx.read(self.bolt) + b", merged"))
 
     def test_ay1_a_claim_that_raises_leaves_a_lost_one_on_guard(self):
         def give_up(*_):

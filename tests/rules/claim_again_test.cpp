@@ -49,10 +49,11 @@ TEST_F(ClaimAgain, ItInheritsTheCheckUntilHeldHasSaidFalse) {
   expect_refused_though_read(q);
 }
 
-TEST_F(ClaimAgain, ItInheritsTheCheckUntilTheLostClaimIsReleased) {
+TEST_F(ClaimAgain, ItNeedNotCoverAllOfALostClaimThatIsReleased) {
   const Claim again = a.db.claim(p);
   lost.release();
-  a.write({p, q}, "A");
+  expect_refused(p);
+  merge({p, q});
 }
 
 TEST_F(ClaimAgain, ItKeepsTheCheckOfAClaimThatItIsAssignedTo) {
@@ -60,9 +61,8 @@ TEST_F(ClaimAgain, ItKeepsTheCheckOfAClaimThatItIsAssignedTo) {
   lost = a.db.claim(std::array{p, p2, r});
   restart_server();
   lost = a.db.claim(std::array{p, r});
-  a.write({q}, "no longer claimed");
   expect_refused_though_read(p);
-  merge({p});
+  merge({p, q});
 }
 
 TEST_F(ClaimAgain, ClaimLostFromAnOlderAndWiderClaimDoesNotTellOfALaterOne) {
@@ -77,13 +77,13 @@ TEST_F(ClaimAgain, ClaimLostFromAnOlderAndWiderClaimDoesNotTellOfALaterOne) {
   merge({p});
 }
 
-TEST_F(ClaimAgain, AnInheritedCheckEndsWithTheLastClaimOfTheObject) {
+TEST_F(ClaimAgain, AnInheritedCheckNeedsNoNewClaimOnceTheLastOfTheObjectHasGone) {
   Claim second = a.db.claim(std::array{p, q});
   const Claim third = a.db.claim(q);
   lost = {};
   second = {};
-  a.write({p}, "A");
   expect_refused_though_read(q);
+  merge({p});
 }
 
 TEST_F(ClaimAgain, TheLossOfTheHeirTellsOfTheEarlierLossToo) {
@@ -433,14 +433,15 @@ TEST_F(ClaimAgain, ARerunIsCheckedThoughTheClaimWasReleasedDuringTheCommit) {
   a.retain({p2});
   a.hold(to_server);
   auto save = a.start_write(p2, "draft");
-  claim.release();
+  auto release = a.start([&] { claim.release(); });
   a.reset(to_server);
   b.write({p2}, "B");
   a.reset(to_client);
   a.rejoin();
+  release.get();
   EXPECT_THROW(save.get(), ClaimLost);
   EXPECT_EQ(truth(p2), "B");
-  a.write({p2}, "unchecked");
+  merge({p2});
 }
 
 TEST_F(ClaimAgain, ARerunIsCheckedThoughTheReleaseCameBeforeTheLossWasNoticed) {
@@ -456,7 +457,7 @@ TEST_F(ClaimAgain, ARerunIsCheckedThoughTheReleaseCameBeforeTheLossWasNoticed) {
   release.get();
   EXPECT_THROW(save.get(), ClaimLost);
   EXPECT_EQ(truth(p2), "B");
-  a.write({p2}, "unchecked");
+  merge({p2});
 }
 
 TEST_F(ClaimAgain, ARerunIsNotCheckedAgainstAClaimThatWasHeldUntilItsRelease) {

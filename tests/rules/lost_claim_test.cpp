@@ -41,6 +41,7 @@ TEST_F(LostClaim, W2StopsASaveOverAnothersEdit) {
                                      [&] { restart_server(); }};
   for (const std::string& start : {std::string("small"), std::string(100'000, 'x')}) {
     for (const Action& lose : losses) {
+      a.read(p);  // The last round's claim has left its check.
       a.write({p}, start);
       const Claim claim = a.db.claim(std::array{p, q});
       lose();
@@ -97,7 +98,7 @@ TEST_F(LostClaim, W2LetsASaveThroughIfOnlyTheHolderHasChangedTheObject) {
   EXPECT_THROW(a.write({p}, "4"), ClaimLost);
 }
 
-TEST_F(LostClaim, W2EndsWithAReleaseOrWithClaimLostAndAnotherClaim) {
+TEST_F(LostClaim, W2EndsWithClaimLostAReadAndEitherAReleaseOrAnotherClaim) {
   Claim first = a.db.claim(std::array{p, q});
   restart_server();
   b.write({p, q}, "B");
@@ -107,6 +108,8 @@ TEST_F(LostClaim, W2EndsWithAReleaseOrWithClaimLostAndAnotherClaim) {
   a.write({p}, "A");
   EXPECT_THROW(a.write({q}, "A"), ClaimLost);
   first.release();
+  EXPECT_THROW(a.write({q}, "A"), ClaimLost);
+  a.read(q);
   a.write({q}, "A");
 }
 
@@ -133,8 +136,9 @@ TEST_F(LostClaim, AM1StopsASaveThatItsReleaseOvertakes) {
   a.hold(to_client);
   auto commit = a.start_commit(txn);  // It asks what became of the first.
   ASSERT_FALSE(commit.done());
-  claim.release();
+  auto release = a.start([&] { claim.release(); });
   a.rejoin();
+  release.get();
   EXPECT_THROW(commit.get(), ClaimLost);
   EXPECT_EQ(truth(p), "B");
 }
@@ -154,8 +158,9 @@ TEST_F(LostClaim, BB3StopsASaveWithAnUploadThatItsReleaseOvertakes) {
   txn.write(q, upload);
   a.hold(to_client);
   auto commit = a.start_commit(txn);
-  claim.release();
+  auto release = a.start([&] { claim.release(); });
   a.rejoin();
+  release.get();
   EXPECT_THROW(commit.get(), ClaimLost);
   EXPECT_EQ(truth(p), "B");
 }
@@ -168,8 +173,9 @@ TEST_F(LostClaim, AW1LetsASaveThatItsReleaseOvertakesThroughIfNobodyHasChangedTh
   a.hold(to_client);
   auto commit = a.start_commit(txn);
   ASSERT_FALSE(commit.done());
-  claim.release();
+  auto release = a.start([&] { claim.release(); });
   a.rejoin();
+  release.get();
   EXPECT_NO_THROW(commit.get());
   EXPECT_EQ(truth(p), "A");
   b.write({p}, "B");
@@ -337,6 +343,7 @@ TEST_F(LostClaim, AskingAboutOneOrReleasingItVisitsNoOther) {
 
 TEST_F(LostClaim, StopsASaveOverTheUndoOfAnEditThatCameUnasked) {
   const auto start = [&] {
+    a.read(p);  // The last round's claim has left its check.
     a.write({p}, "0");
     Claim claim = a.db.claim(p);
     lose_session(a);
@@ -381,6 +388,7 @@ TEST_F(LostClaim, StopsASaveOverTheUndoOfAnEditThatCameUnasked) {
 
 TEST_F(LostClaim, AB2StopsItAlsoWhileTheHoldersCommitIsInDoubt) {
   for (const Direction lost : {to_client, to_server}) {
+    a.read(p);  // The last round's claim has left its check.
     a.write({p}, "before");
     const Claim claim = a.db.claim(p);
     write_unanswered(lost, "after");
@@ -556,6 +564,35 @@ TEST_F(LostClaim, E13AClaimAndAnEraseNeverBothSucceed) {
     }
     EXPECT_NE(claiming.get().held(), erased) << delay.count();
   }
+}
+
+TEST_F(LostClaim, SeveralThatTogetherPassAWatchsLimitAreCheckedInAFewRoundTrips) {
+  Database db = world.connect(world.add_workstation("large"), {.timeout = 1000s});
+  std::vector<ObjectId> parts(limits::watched + 2000);
+  std::vector<ObjectId> neighbours(parts.size());
+  db.update([&](Transaction& txn) {
+    for (std::size_t i = 0; i < parts.size(); ++i) {
+      parts[i] = txn.create(file, {});
+      neighbours[i] = txn.create(file, {});
+    }
+  });
+  const auto write_all = [](Database& writer, const std::vector<ObjectId>& ids, std::size_t step) {
+    writer.update([&](Transaction& txn) {
+      txn.prefetch(ids);
+      for (std::size_t i = 0; i < ids.size(); i += step) set(txn, ids[i], "edited");
+    });
+  };
+  const Claim first = db.claim(std::span(parts).first(parts.size() / 2));
+  restart_server();
+  const Claim second = db.claim(std::span(parts).last(parts.size() / 2));
+  restart_server();
+  write_all(b.db, neighbours, 50);
+  const std::uint64_t before = db.counters().round_trips;
+  write_all(db, parts, 1);
+  EXPECT_LT(db.counters().round_trips - before, 100);
+  b.write({parts.back()}, "B");
+  EXPECT_THAT([&] { write_all(db, parts, 1); },
+              testing::Throws<ClaimLost>(testing::Property(&ClaimLost::object, parts.back())));
 }
 
 }  // namespace

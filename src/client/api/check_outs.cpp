@@ -1,5 +1,7 @@
 // The calls that are about check-outs. Each change is an update, so it is rerun, settled after a
 // lost answer and made durable like any other.
+#include "api/check_outs.hpp"
+
 #include <fmt/format.h>
 #include <boost/container_hash/hash.hpp>
 #include <strake/database.hpp>
@@ -47,14 +49,14 @@ CheckOutNumber draw_number(const TransactionId& id) {
   return least + (boost::hash_value(id.to_string()) % (9 * least));
 }
 
-void end_check_out(const std::shared_ptr<client::Client>& client,
-                   const protocol::CheckOutTerms::Change& change) {
+}  // namespace
+
+void api::end_check_out(const std::shared_ptr<client::Client>& client,
+                        const protocol::CheckOutTerms::Change& change) {
   api::run_update(
       client, [&](const auto& attempt) { attempt->open().work.check_out_terms().change = change; },
       {});
 }
-
-}  // namespace
 
 CheckOutNumber Database::check_out(std::span<const ObjectId> objects, std::span<const FileId> files,
                                    std::string_view label) {
@@ -86,7 +88,7 @@ CheckOutNumber Database::check_out(FileId file, std::string_view label) {
 
 void Database::check_in(CheckOutNumber number) {
   try {
-    end_check_out(client(), protocol::CheckIn{number});
+    api::end_check_out(client(), protocol::CheckIn{number});
   } catch (const OutcomeUnknown& doubt) {
     client_->note_check_in(number, doubt.id());
     throw;
@@ -98,22 +100,26 @@ void Database::check_in(CheckOutNumber number) {
 }
 
 void Database::break_check_out(CheckOutNumber number) {
-  end_check_out(client(), protocol::BreakCheckOut{number, /*forget=*/false});
+  api::end_check_out(client(), protocol::BreakCheckOut{number, /*forget=*/false});
 }
 
 void Database::forget_check_out(CheckOutNumber number) {
-  end_check_out(client(), protocol::BreakCheckOut{number, /*forget=*/true});
+  api::end_check_out(client(), protocol::BreakCheckOut{number, /*forget=*/true});
 }
 
 std::vector<CheckOut> Database::check_outs() {
-  std::vector<protocol::CheckedOut> listed = client()->check_outs().all;
+  return api::described(*this, client()->check_outs());
+}
+
+std::vector<CheckOut> api::described(Database& database, protocol::CheckOuts check_outs) {
+  std::vector<protocol::CheckedOut>& listed = check_outs.all;
   std::ranges::stable_sort(listed, {}, &protocol::CheckedOut::since);
   std::map<FileId, std::string> names;
   for (const protocol::CheckedOut& one : listed) {
     for (const FileId file : one.files) names.try_emplace(file);
   }
   if (!names.empty()) {
-    view([&](View& now) {
+    database.view([&](View& now) {
       for (const auto& [name, file] : now.files()) {
         if (std::string* wanted = find_in(names, file)) *wanted = name;
       }

@@ -122,9 +122,9 @@ std::string Client::status_json() {
   return insist<protocol::Status>(lock, protocol::AskStatus{}).json;
 }
 
-protocol::CheckOuts Client::check_outs() {
+protocol::CheckOuts Client::check_outs(protocol::ListCheckOuts wanted) {
   Lock lock(mutex_);
-  return insist<protocol::CheckOuts>(lock, protocol::ListCheckOuts{});
+  return insist<protocol::CheckOuts>(lock, wanted);
 }
 
 protocol::Revisions Client::revisions() {

@@ -57,7 +57,7 @@ class Client final : private Link::Listener {
   [[nodiscard]] TransactionId new_transaction_id();
   [[nodiscard]] Verdict outcome(const TransactionId& id);
   [[nodiscard]] std::string status_json();
-  [[nodiscard]] protocol::CheckOuts check_outs();
+  [[nodiscard]] protocol::CheckOuts check_outs(protocol::ListCheckOuts wanted = {});
   [[nodiscard]] protocol::Revisions revisions();
   [[nodiscard]] protocol::Sizes sizes(ExtentIndex first);
   // Each makes one request, and waits out a restart of the server.
@@ -83,8 +83,10 @@ class Client final : private Link::Listener {
   // Whether the server honours the claim, which it asks if it is unsure. With no answer, or none
   // recent enough to prove anything, the claim is lost.
   [[nodiscard]] bool holds(protocol::Key claim);
-  void release(protocol::Key claim,
-               ClaimedObjects::Parting parting = ClaimedObjects::Parting::released) noexcept;
+  // Gives what the program has thereby left of lost claims, for Work::date_left_claims().
+  std::vector<ClaimedObjects::Entry> release(
+      protocol::Key claim,
+      ClaimedObjects::Parting parting = ClaimedObjects::Parting::released) noexcept;
 
   // Calls `commit`, which takes the check-out and sets its number. Later commits rely on it.
   void take_check_out(const protocol::TakeCheckOut& take, const std::function<void()>& commit);
@@ -221,7 +223,8 @@ class Client final : private Link::Listener {
   // A stale answer took most of the session's lease, and so proves nothing.
   enum class Echo : std::uint8_t { recent, stale, missing };
   // Needs a session. Past `enough`, it does not wait for an answer that would be stale.
-  [[nodiscard]] Echo ping(Lock& lock, Time enough = never) noexcept STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] Echo ping(Lock& lock, Time enough = never, std::shared_ptr<Call> call = {}) noexcept
+      STRAKE_REQUIRES(client_mutex);
   // For requests that are safe to repeat in the next session. The reply is the present session's.
   [[nodiscard]] protocol::Reply insist(Lock& lock, const protocol::Request& request,
                                        Patience& patience) STRAKE_REQUIRES(client_mutex);

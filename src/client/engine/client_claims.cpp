@@ -105,14 +105,28 @@ void Client::look_for_lost_claims() {
   has_lost_claims_ = claimed_.may_have_lost_any();
 }
 
-void Client::release(protocol::Key claim, ClaimedObjects::Parting parting) noexcept {
+std::vector<ClaimedObjects::Entry> Client::release(protocol::Key claim,
+                                                   ClaimedObjects::Parting parting) noexcept {
   Lock lock(mutex_);
   if (!has_claim(claim)) look_for_lost_claims();
   claimed_.remove(claim, parting,
                   has_claim(claim) ? std::optional(counters_.sessions) : std::nullopt);
+  std::vector<ClaimedObjects::Entry> undated;
+  try {
+    if (has_lost_claims_) undated = claimed_.undated(claim, counters_.sessions);
+  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the next session dates them.
+  }
+  if (give_up(claim)) {
+    std::shared_ptr<Call> call;
+    contain([&]() STRAKE_REQUIRES(client_mutex) {
+      call = ask(protocol::Ping{});
+      claimed_.await_proof(claim, call);
+    });
+    // Wait, so that whoever is told of the release next finds the objects free.
+    if (call && !gave_up_) std::ignore = ping(lock, never, call);
+  }
   if (has_lost_claims_) look_for_lost_claims();
-  // Wait, so that whoever is told of the release next finds the objects free.
-  if (give_up(claim) && !gave_up_ && ping(lock) != Echo::missing) claimed_.note_never_lost(claim);
+  return undated;
 }
 
 bool Client::give_up(protocol::Key claim) noexcept {
@@ -123,11 +137,11 @@ bool Client::give_up(protocol::Key claim) noexcept {
   return true;
 }
 
-Client::Echo Client::ping(Lock& lock, Time enough) noexcept {
+Client::Echo Client::ping(Lock& lock, Time enough, std::shared_ptr<Call> call) noexcept {
   Echo echo = Echo::missing;
   contain([&]() STRAKE_REQUIRES(client_mutex) {
     const Duration useful = current_->session.lease() * 5 / 8;
-    const std::shared_ptr<Call> call = ask(protocol::Ping{});
+    if (!call) call = ask(protocol::Ping{});
     const auto stale = [&] { return std::max(call->sent, call->still_here) + useful; };
     for (Time due = deadline(); !await(lock, *call, due, std::max(enough, stale()));) {
       if (call->lost || over(due) || now() >= stale()) return;

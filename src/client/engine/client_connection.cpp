@@ -134,6 +134,7 @@ void Client::welcome(Link::Attempt attempt, const protocol::Welcome& welcome) {
   ++counters_.sessions;
   has_used_primary_ |= !welcome.from_standby;
   claimed_.note_loss_of_all();
+  claimed_.date_all({counters_.restores, welcome.state.commit});
   look_for_lost_claims();
   identify();
 }
@@ -149,6 +150,7 @@ void Client::take(protocol::ServerMessage message) {
   }
   const bool called_back = session.receive(std::move(message), now());
   claimed_.take_replies();
+  if (has_lost_claims_) look_for_lost_claims();
   if (called_back) {
     ++counters_.callbacks;
     tell();

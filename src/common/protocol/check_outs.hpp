@@ -5,6 +5,7 @@
 
 #include <strake/check_out.hpp>
 
+#include "base/additions.hpp"
 #include "model/address.hpp"
 
 // The messages about check-outs.
@@ -54,9 +55,15 @@ struct BreakCheckOut {
   bool forget = false;  // Its account is not to be told.
 };
 
+// From an administrator: removes what is kept of one that has ended. Minor version 1.
+struct PurgeCheckOut {
+  static constexpr bool added_later = true;
+  CheckOutNumber number = 0;
+};
+
 // What a commit has to do with check-outs, besides keeping clear of others'.
 struct CheckOutTerms {
-  using Change = std::variant<TakeCheckOut, CheckIn, BreakCheckOut>;
+  using Change = std::variant<TakeCheckOut, CheckIn, BreakCheckOut, PurgeCheckOut>;
 
   static constexpr std::size_t most_relied_on = 200'000;  // Over twice as many as can stand.
 
@@ -71,6 +78,14 @@ struct CheckOutTerms {
     return std::span(required).subspan(strictly_required().size());
   }
 
+  // The bytes of memory that it takes.
+  [[nodiscard]] std::size_t weight() const {
+    const auto* take = change ? std::get_if<TakeCheckOut>(&*change) : nullptr;
+    const auto bytes = [](const auto&... lists) { return (std::span(lists).size_bytes() + ...); };
+    return bytes(required, dropped_files, returned_files) +
+           (take != nullptr ? bytes(take->label, take->objects, take->files) : 0);
+  }
+
   // It fails unless they stand, and are its account's: the failure's `holder` has the first that
   // does not. One that comes twice running is only relied on.
   std::vector<CheckOutNumber> required;
@@ -79,7 +94,10 @@ struct CheckOutTerms {
   std::vector<FileId> returned_files{};  // Those of `dropped_files` that exist afterwards.
 };
 
-struct ListCheckOuts {};  // Answered by CheckOuts.
+// Answered by CheckOuts.
+struct ListCheckOuts {
+  Required<bool> ended{};  // It wants what is kept of ended ones instead. Minor version 1.
+};
 
 struct CheckOuts {
   std::vector<CheckedOut> all;

@@ -1,1 +1,1 @@
-strake_library(strake_backup strake_folder strake_client)
+strake_library(strake_backup strake_folder strake_client strake_core)

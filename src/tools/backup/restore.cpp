@@ -10,6 +10,7 @@
 #include "backup/oversized_pages.hpp"
 #include "backup/page_importer.hpp"
 #include "backup/restored_trail.hpp"
+#include "backup/undone_check_outs.hpp"
 #include "folder/errors.hpp"
 #include "folder/restore_note.hpp"
 #include "model/limits.hpp"
@@ -144,6 +145,10 @@ class Restorer {
       reached_.shortfall =
           "The database went on as a later history, whose commits are missing. Restore a backup of "
           "that one, if there is any";
+    }
+    if (until_) {
+      auto warning = keep_undone_check_outs(database_, extents_, own, reached_.commit);
+      if (warning) reached_.warnings.push_back(*std::move(warning));
     }
     note_unconfirmed(own);
     if (later.departure() && !until_) {

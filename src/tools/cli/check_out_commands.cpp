@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <strake/strake.hpp>
 
+#include "api/check_outs.hpp"
 #include "cli/streams.hpp"
 
 namespace strake::cli {
@@ -23,11 +24,16 @@ std::string lines_of_subjects(const CheckOut& check_out) {
 
 }  // namespace
 
-void list_check_outs(const Target& target) {
-  for (const CheckOut& it : Database(open_client(target, "strake check-out")).check_outs()) {
+void list_check_outs(const Target& target, bool ended) {
+  const auto client = open_client(target, "strake check-out");
+  Database database(client);
+  protocol::ListCheckOuts wanted;
+  if (ended) wanted.ended.value = true;
+  const char* const by = ended ? ", ended by " : ", broken by ";
+  for (const CheckOut& it : api::described(database, client->check_outs(wanted))) {
     write_output(fmt::format("{}: {} since {:%FT%TZ}{}{}\n{}", it.number, printable(it.account),
                              fmt::gmtime(std::chrono::system_clock::to_time_t(it.since)),
-                             it.broken_by ? ", broken by " + printable(*it.broken_by) : "",
+                             it.broken_by ? by + printable(*it.broken_by) : "",
                              it.label.empty() ? "" : ": " + printable(it.label),
                              lines_of_subjects(it)));
   }
@@ -43,6 +49,12 @@ void break_check_out(const Target& target, std::uint64_t number, bool forget) {
     database.break_check_out(number);
     write_output(fmt::format("Broke check-out {}. Its owner's next save will be told\n", number));
   }
+}
+
+void purge_check_out(const Target& target, std::uint64_t number) {
+  api::end_check_out(open_client(target, "strake check-out"), protocol::PurgeCheckOut{number});
+  write_output(
+      fmt::format("Purged check-out {}. It no longer refuses its owner's saves\n", number));
 }
 
 }  // namespace strake::cli

@@ -65,6 +65,7 @@ struct Arguments {
   std::optional<unsigned> count;
   std::uint64_t session = 0;
   std::uint64_t check_out = 0;
+  bool ended = false;
   std::optional<std::uint64_t> snapshot;
 
   std::optional<std::string> revision;
@@ -487,18 +488,22 @@ void add_trail_commands(CLI::App& app, Arguments& args) {
 void add_check_out_commands(CLI::App& app, Arguments& args) {
   auto& parent = *app.add_subcommand("check-out", "List and break check-outs");
   parent.require_subcommand(1);
-  client_command(parent, "list", "Show each, with all that it covers", args).callback([&] {
-    list_check_outs(args.target);
-  });
-  const auto add_ending = [&](const char* name, const char* help, bool forget) {
+  auto& list = client_command(parent, "list", "Show each, with all that it covers", args);
+  list.add_flag("--ended", args.ended, "Show ended ones that still refuse their owners' saves");
+  list.callback([&] { list_check_outs(args.target, args.ended); });
+  const auto add_ending = [&](const char* name, const char* help, std::function<void()> run) {
     auto& ending = client_command(parent, name, help, args);
     ending.add_option("NUMBER", args.check_out, "Its number, from `list`")
         ->required()
         ->transform(in_decimal());
-    ending.callback([&args, forget] { break_check_out(args.target, args.check_out, forget); });
+    ending.callback(std::move(run));
   };
-  add_ending("break", "Let others in, and tell its owner's next save", /*forget=*/false);
-  add_ending("forget", "Remove it, as for an owner who has left", /*forget=*/true);
+  add_ending("break", "Let others in, and tell its owner's next save",
+             [&] { break_check_out(args.target, args.check_out, /*forget=*/false); });
+  add_ending("forget", "Remove it, as for an owner who has left",
+             [&] { break_check_out(args.target, args.check_out, /*forget=*/true); });
+  add_ending("purge", "Remove an ended one, once its owner has no draft of it",
+             [&] { purge_check_out(args.target, args.check_out); });
 }
 
 void add_revision_commands(CLI::App& app, Arguments& args) {

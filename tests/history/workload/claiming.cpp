@@ -32,6 +32,7 @@ std::shared_ptr<void> Worker::turn_to_widen(ObjectId further) {
 bool Worker::widen(ObjectId object, ObjectId further, Claim& first, Claim& wider) {
   const Duration asked = world_.now();
   Claim taken = take_claim(std::array{object, further});
+  grapevine_.claims.note_taking({world_.process, further}, 0);
   const bool assigns = dice_.percent(50);
   (assigns ? first : wider) = std::move(taken);
   world_.record(
@@ -67,6 +68,8 @@ void Worker::work_under_claim(Layout::Fixture fixture) {
   const std::uint64_t session = database_.counters().sessions;
   Holding holding{world_.machine, world_.process, fixture.id, world_.now()};
   Claim claim = take_claim(std::array{fixture.id});
+  const bool inherits =
+      grapevine_.claims.note_taking({world_.process, fixture.id}, database_.counters().sessions);
   holding.granted = holding.confirmed = world_.now();
   world_.record(holding);
   bool lost = false;
@@ -109,10 +112,11 @@ void Worker::work_under_claim(Layout::Fixture fixture) {
     });
   } catch (const ClaimLost& error) {
     const bool mistaken = drafted_under_claim && is_unchanged(draft, replaced) && is_certain(error);
-    if (never_lost() || mistaken) complain("was wrongly told of its loss");
+    if ((never_lost() || mistaken) && !inherits) complain("was wrongly told of its loss");
     throw;
   }
   if (!widened && is_anothers_edit(replaced)) complain("its save overwrote another's edit");
+  if (!lost) grapevine_.claims.note_saved({world_.process, fixture.id}, session);
 }
 
 void Worker::edit_and_undo() {

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <random>
 #include <set>
+#include <utility>
 
 #include "history/events.hpp"
 
@@ -93,6 +94,28 @@ class Facts {
   std::set<T> told_;
 };
 
+// For each process and object: the session that had every claim whose check may be left. Nothing if
+// one may have been lost.
+class PastClaims {
+ public:
+  using Subject = std::pair<Process, ObjectId>;
+
+  // Call as a claim is taken in `session`. Says whether an earlier one may refuse a save.
+  bool note_taking(const Subject& subject, std::uint64_t session) {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(sessions_.try_emplace(subject, session).first->second, {}) != session;
+  }
+  // The edit has saved, and is not known to have lost its claim.
+  void note_saved(const Subject& subject, std::uint64_t session) {
+    const std::scoped_lock lock(mutex_);
+    sessions_[subject] = session;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<Subject, std::optional<std::uint64_t>> sessions_;
+};
+
 // A view's token, and what the view had read by then.
 struct SharedView {
   std::string token;
@@ -111,6 +134,7 @@ struct Grapevine {
   Rumours<Grave> graves;  // Of committed objects that someone set out to erase.
   Rumours<SharedView> snapshots;
   Turns<std::pair<Process, ObjectId>> edits;
+  PastClaims claims;
   Facts<std::string> restored;  // Bytes that someone set out to write a second time.
 };
 

@@ -59,7 +59,17 @@ void Worker::populate() {
 
 void Worker::edit() {
   if (!steps_.has_layout()) view([&](Recording& txn) { steps_.load_layout(txn); });
-  update([&](Recording& txn) { steps_.rewrite(txn, steps_.any_fixture()); });
+  const Duration begin = world_.now();
+  Layout::Fixture fixture;
+  try {
+    update([&](Recording& txn) { steps_.rewrite(txn, fixture = steps_.any_fixture()); });
+  } catch (const ClaimLost& error) {  // A claim that it has let go of may refuse it once.
+    note_refusal(error, begin);
+    update([&](Recording& txn) {
+      std::ignore = txn.find(fixture.id);
+      steps_.rewrite(txn, fixture);
+    });
+  }
 }
 
 void Worker::audit(std::span<const TransactionId> ids) {

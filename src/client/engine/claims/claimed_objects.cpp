@@ -31,6 +31,10 @@ void ClaimedObjects::Reader::note_read(State state, bool told) {
   if (told) merged = newest;
 }
 
+std::optional<ClaimedObjects::State> ClaimedObjects::Known::accounted_for() const {
+  return std::max({expected, owner.merged, merged_by_any});
+}
+
 void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects, Thread thread) {
   const std::size_t most = known_.size() + objects.size();
   if (ended_.capacity() < most) ended_.reserve(std::max(most, 2 * ended_.capacity()));
@@ -38,7 +42,11 @@ void ClaimedObjects::add(protocol::Key claim, std::span<const ObjectId> objects,
   added.thread = thread;
   added.objects.assign(objects.begin(), objects.end());
   added.hash = boost::hash_unordered_range(objects.begin(), objects.end());
-  for (const ObjectId id : objects) added.entries += known_.try_emplace({id, claim}).second ? 1 : 0;
+  for (const ObjectId id : objects) {
+    if (!known_.try_emplace({id, claim}).second) continue;
+    ++added.entries;
+    ++by_page_[bucket_of(id)];
+  }
 }
 
 bool ClaimedObjects::knows(ObjectId id) const { return !entries_of(known_, id).empty(); }
@@ -87,11 +95,14 @@ bool ClaimedObjects::any_heir(const Entry& entry, Moment at, Test test) const {
 
 void ClaimedObjects::note_read(ObjectId id, State state, Thread thread) {
   for (auto& [entry, known] : entries_of(known_, id)) {
+    const bool is_owner = thread_of(entry) == thread;
+    if (known.refused && (is_owner || has_heir(entry, now_))) {
+      known.merged_by_any = std::max(known.merged_by_any.value_or(state), state);
+    }
     // An owner that knows may leave it to another thread to claim again and merge.
     const auto is_deputy = [&, since = known.owner_told](const Entry& heir, const Known& its) {
       return thread_of(heir) == thread && its.given > since;
     };
-    const bool is_owner = thread_of(entry) == thread;
     if (is_owner || any_heir(entry, now_, is_deputy)) {
       known.owner.note_read(state, known.owner_told != not_yet);
     }
@@ -110,7 +121,7 @@ void ClaimedObjects::untell(const Claim& lost) noexcept {
   ++steps_taken;
   for (const ObjectId id : lost.objects) {
     for (auto& [entry, known] : entries_of(known_, id)) {
-      known.told = false;
+      known.told = known.refused = false;
       known.owner_told = not_yet;
     }
   }
@@ -138,20 +149,55 @@ void ClaimedObjects::remove(protocol::Key claim, Parting parting,
     if (own == nullptr) continue;
     own->parted = now_;
     own->held_in = held_in;
-    const bool never_given = own->given == not_yet;
-    if (released || held_in || never_given) end({id, claim}, *own);
-    if (never_given) own->ended = 0;  // Not even a commit that has begun checks it.
+    if (released || held_in) own->left = now_;
+    if (own->given == not_yet) {
+      end({id, claim}, *own);
+      own->ended = 0;  // Not even a commit that has begun checks it.
+    }
     prune(id);
   }
   if (gone->entries == 0) claims_.erase(claim);
   sweep();
 }
 
-void ClaimedObjects::note_never_lost(protocol::Key claim) noexcept {
+void ClaimedObjects::await_proof(protocol::Key claim, std::shared_ptr<Call> call) {
+  if (claims_.contains(claim)) proofs_.emplace_back(claim, std::move(call));
+}
+
+void ClaimedObjects::note_never_lost(protocol::Key claim) {
   const Claim* gone = find_in(claims_, claim);
   if (gone == nullptr) return;
   for (const ObjectId id : gone->objects) {
-    if (Known* known = find_in(known_, Entry{id, claim})) known->ended = 0;
+    Known* known = find_in(known_, Entry{id, claim});
+    if (known == nullptr) continue;
+    end({id, claim}, *known);
+    known->ended = 0;
+  }
+}
+
+std::vector<ClaimedObjects::Entry> ClaimedObjects::undated(protocol::Key claim,
+                                                           std::uint64_t session) const {
+  std::vector<Entry> entries;
+  const Claim* gone = find_in(claims_, claim);
+  if (gone == nullptr) return entries;
+  for (const ObjectId id : gone->objects) {
+    for (const auto& [entry, known] : entries_of(known_, id)) {
+      const bool is_left = known.left != not_yet && known.ended == not_yet;
+      if (is_left && !known.left_by && known.held_in != session) entries.push_back(entry);
+    }
+  }
+  return entries;
+}
+
+void ClaimedObjects::date(const Entry& entry, State left_by, State changed) {
+  Known& known = known_.at(entry);
+  if (!known.left_by) known.left_by = left_by;
+  if (changed <= known.accounted_for()) end(entry, known);
+}
+
+void ClaimedObjects::date_all(State now) noexcept {
+  for (auto& [entry, known] : known_) {
+    if (known.left != not_yet && !known.left_by) known.left_by = now;
   }
 }
 
@@ -163,19 +209,22 @@ bool ClaimedObjects::has_heir(const Entry& entry, Moment at) const {
 // have the same objects and thread, and so are told together from now on.
 void ClaimedObjects::prune(ObjectId id) {
   const auto entries = entries_of(known_, id);
-  const auto is_left = [](const Known& known) {
-    return known.parted != not_yet && known.ended == not_yet;
+  const auto is_dropped = [](const Known& known) {
+    return known.parted != not_yet && known.left == not_yet && known.ended == not_yet;
   };
   const auto has_stand_in = [&](const Entry& entry, const Known& known) {
     return std::ranges::any_of(entries, [&](const auto& older) {
       const Claim& first = *find_in(claims_, older.first.second);
       const Claim& later = *find_in(claims_, entry.second);
-      return older.first < entry && is_left(older.second) && first.hash == later.hash &&
+      return older.first < entry && is_dropped(older.second) && first.hash == later.hash &&
              first.thread == later.thread && (!older.second.told || known.told);
     });
   };
   for (auto& [entry, known] : entries) {
-    if (is_left(known) && (!has_heir(entry, now_) || has_stand_in(entry, known))) {
+    if (!is_dropped(known)) continue;
+    if (!has_heir(entry, now_)) {
+      known.left = now_;
+    } else if (has_stand_in(entry, known)) {
       end(entry, known);
     }
   }
@@ -183,7 +232,7 @@ void ClaimedObjects::prune(ObjectId id) {
 
 void ClaimedObjects::end(const Entry& entry, Known& known) {
   if (known.ended != not_yet) return;
-  known.ended = now_;
+  known.ended = ++now_;
   ended_.emplace_back(now_, entry);
 }
 
@@ -198,6 +247,7 @@ void ClaimedObjects::sweep() {
   for (; next != ended_.end() && next->first <= oldest; ++next) {
     const Entry& entry = next->second;
     known_.erase(entry);
+    --by_page_[bucket_of(entry.first)];
     const auto claim = claims_.find(entry.second);
     if (--claim->second.entries == 0) claims_.erase(claim);
   }
@@ -222,7 +272,7 @@ void ClaimedObjects::for_each_changed(std::span<const Redo> parts, Each each) co
 }
 
 void ClaimedObjects::note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call) {
-  OwnCommit commit{id, now, std::move(call)};
+  OwnCommit commit{id, now, now_, std::move(call)};
   for_each_changed(commit.call->parts,
                    [&](const Entry& entry) { commit.changes.push_back(entry); });
   if (!commit.changes.empty()) unanswered_.push_back(std::move(commit));
@@ -236,6 +286,12 @@ void ClaimedObjects::take_replies() {
     }
     return reply.has_value();
   });
+  std::erase_if(proofs_, [&](const auto& proof) {
+    const auto& [claim, call] = proof;
+    if (call->reply) note_never_lost(claim);
+    return call->reply || call->lost;
+  });
+  sweep();
 }
 
 std::optional<TransactionId> ClaimedObjects::doubt() const {
@@ -255,9 +311,10 @@ void ClaimedObjects::apply(const OwnCommit& commit, const std::optional<Verdict>
   if (!verdict || verdict->outcome == Outcome::aborted) return;
   const State state{commit.sent.restores, verdict->commit.value_or(commit.sent.commit)};
   for (const Entry& entry : commit.changes) {
-    if (auto* known = find_in(known_, entry)) {
-      known->expected = std::max(known->expected.value_or(state), state);
-    }
+    Known* known = find_in(known_, entry);
+    if (known == nullptr) continue;
+    known->expected = std::max(known->expected.value_or(state), state);
+    if (known->left <= commit.sent_at) end(entry, *known);
   }
 }
 
@@ -274,8 +331,14 @@ std::vector<ClaimedObjects::Entry> ClaimedObjects::to_check(std::span<const Redo
 }
 
 CommitNumber ClaimedObjects::unchanged_through(const Entry& entry, std::uint64_t restores) const {
-  const std::optional<State>& expected = known_.at(entry).expected;
-  return expected && expected->restores == restores ? expected->commit : unbounded;
+  const Known& known = known_.at(entry);
+  const auto state = known.left != not_yet ? known.accounted_for() : known.expected;
+  return state && state->restores == restores ? state->commit : unbounded;
+}
+
+CommitNumber ClaimedObjects::left_by(const Entry& entry, std::uint64_t restores) const {
+  const std::optional<State>& state = known_.at(entry).left_by;
+  return state && state->restores == restores ? state->commit : unbounded;
 }
 
 CommitNumber ClaimedObjects::held_from(ObjectId id, const IsHeld& is_held) const {
@@ -295,13 +358,25 @@ void ClaimedObjects::note_unchanged(const Entry& entry, State through) noexcept 
 
 bool ClaimedObjects::admit(const Entry& entry, State changed, const Save& save) {
   Known& known = known_.at(entry);
+  const auto saver = std::ranges::find(known.others, save.thread, &Reader::thread);
+  const auto saver_has_merged = [&](State change) {
+    return saver != known.others.end() && saver->has_merged(change);
+  };
+  if (known.left <= save.began) {
+    return changed <= known.accounted_for() || saver_has_merged(changed) ||
+           (save.revives && known.told);
+  }
   if (known.expected && changed > *known.expected) {
     known.change = changed;
     if (!has_heir(entry, save.began)) return false;
   }
-  if (!known.change || known.owner.has_merged(*known.change)) return true;
-  const auto saver = std::ranges::find(known.others, save.thread, &Reader::thread);
-  return saver != known.others.end() && saver->has_merged(*known.change);
+  return !known.change || known.owner.has_merged(*known.change) || saver_has_merged(*known.change);
+}
+
+bool ClaimedObjects::note_refusal(const Entry& entry, const Save& save) {
+  Known& known = known_.at(entry);
+  known.refused = true;
+  return known.left <= save.began;
 }
 
 }  // namespace strake::client

@@ -1,4 +1,6 @@
 #pragma once
+#include <array>
+#include <atomic>
 #include <functional>
 #include <map>
 #include <set>
@@ -22,8 +24,12 @@ namespace strake::client {
 // 1. Once someone else has changed the object, a save passes only if the thread that saves, or the
 //    one that took the lost claim, has *merged*: it has read that change, and the claim has told of
 //    the loss. The save that replaces the change also needs an heir.
-// 2. Nothing that a thread reads or saves ends the check. Releasing the claim does. Dropping it, by
-//    destruction or assignment, leaves the check to its heirs, and it ends with the last of them.
+// 2. That holds until the claim is released or, if it is dropped by destruction or assignment,
+// until
+//    its last heir goes. The object is then *left*. The program may still have its draft.
+// 3. A left object is checked only for changes from before then, until this connection next commits
+//    to it. It needs no heir. Once a save of it has been refused, any thread may merge under an
+//    heir.
 class ClaimedObjects {
  public:
   // A state of the database, in the order that this connection can meet them.
@@ -41,10 +47,20 @@ class ClaimedObjects {
   struct Save {
     Moment began = 0;
     Thread thread{};
+    bool revives = false;  // The object is gone, and so cannot be read.
   };
   enum class Parting : std::uint8_t { released, dropped };
 
   [[nodiscard]] bool knows(ObjectId id) const;
+  // True whenever that is. It alone needs no mutex.
+  [[nodiscard]] bool may_know(ObjectId id) const {
+    return by_page_[bucket_of(id)].load(std::memory_order_relaxed) != 0;
+  }
+  // If so, a pin keeps it.
+  [[nodiscard]] bool is_checked(const Entry& entry) const {
+    const Known* known = find_in(known_, entry);
+    return known != nullptr && known->ended == not_yet;
+  }
   [[nodiscard]] bool empty() const { return known_.empty(); }
   // Call once the claim is granted. From then on it follows this connection's commits.
   void add(protocol::Key claim, std::span<const ObjectId> objects, Thread thread);
@@ -60,8 +76,14 @@ class ClaimedObjects {
   [[nodiscard]] bool may_have_lost_any() const { return claims_.size() > standing_.size(); }
   // `held_in` is the present session, if that has the claim for all that the client has heard.
   void remove(protocol::Key claim, Parting parting, std::optional<std::uint64_t> held_in) noexcept;
-  // That session has answered since, so the claim was never lost, and no commit checks it.
-  void note_never_lost(protocol::Key claim) noexcept;
+  // If that session answers the call, the claim was never lost, and no commit checks it.
+  void await_proof(protocol::Key claim, std::shared_ptr<Call> call);
+  // Those entries of the claim's objects that are left, and of which it is not known when.
+  [[nodiscard]] std::vector<Entry> undated(protocol::Key claim, std::uint64_t session) const;
+  // It was left by that state, and `changed` is its last change up to then.
+  void date(const Entry& entry, State left_by, State changed);
+  // Call as a session begins, in that state.
+  void date_all(State now) noexcept;
 
   // Call as a commit is about to be sent, in state `now`.
   void note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call);
@@ -79,15 +101,18 @@ class ClaimedObjects {
   // out in `session`.
   [[nodiscard]] std::vector<Entry> to_check(std::span<const Redo> parts, Moment began,
                                             std::uint64_t session, const IsHeld& is_held) const;
-  // These two bound the commits that may be another's change to the object. One that has not been
+  // These three bound the commits that may be another's change to the object. One that has not been
   // read, or was read before a restore, is `unbounded`: no commit can alter the verdict on it.
   [[nodiscard]] CommitNumber unchanged_through(const Entry& entry, std::uint64_t restores) const;
   [[nodiscard]] CommitNumber held_from(ObjectId id, const IsHeld& is_held) const;
+  [[nodiscard]] CommitNumber left_by(const Entry& entry, std::uint64_t restores) const;
   // Nobody else has changed it since, up to that state.
   void note_unchanged(const Entry& entry, State through) noexcept;
   // Whether one of those lets that commit replace the object, which has not changed after
   // `changed`.
   [[nodiscard]] bool admit(const Entry& entry, State changed, const Save& save);
+  // The save is about to get ClaimLost. Says whether the object had been left when it began.
+  bool note_refusal(const Entry& entry, const Save& save);
 
  private:
   static constexpr Moment not_yet = ~Moment{0};
@@ -102,17 +127,24 @@ class ClaimedObjects {
     std::optional<State> merged{};  // Likewise, as of when the loss was last known.
   };
   struct Known {
+    // A state whose changes a save of a left object may replace, on any thread.
+    [[nodiscard]] std::optional<State> accounted_for() const;
+
     std::optional<State> expected;  // Nothing until the object has been read.
     std::optional<State> change;    // The last by someone else.
     Reader owner;                   // The claim's own thread.
     std::vector<Reader> others;
     bool told = false;
+    bool refused = false;                // A save of it has been.
+    std::optional<State> merged_by_any;  // Since then, by its own thread or under an heir.
     // The claim's own thread is the likeliest to hold a draft, so it must have been told itself, or
     // have claimed again once another was.
     Moment owner_told = not_yet;
     Moment given = not_yet;   // The program has the claim from then...
     Moment parted = not_yet;  // ...until then.
-    Moment ended = not_yet;   // Commits that begin from then on do not check it.
+    Moment left = not_yet;
+    std::optional<State> left_by;  // No later commit came before it was left.
+    Moment ended = not_yet;        // Commits that begin from then on do not check it.
     // The session that seemed to have it at its parting. A commit that this takes proves it right.
     std::optional<std::uint64_t> held_in;
   };
@@ -125,10 +157,15 @@ class ClaimedObjects {
   struct OwnCommit {
     TransactionId id;
     State sent;
+    Moment sent_at = 0;
     std::shared_ptr<Call> call;
     std::vector<Entry> changes;
   };
 
+  static constexpr std::size_t buckets = 256;
+  [[nodiscard]] static std::size_t bucket_of(ObjectId id) { return page_of(id) % buckets; }
+
+  void note_never_lost(protocol::Key claim);
   template <class Each>
   void for_each_changed(std::span<const Redo> parts, Each each) const;
   template <class Test>
@@ -139,7 +176,8 @@ class ClaimedObjects {
   }
   void untell(const Claim& lost) noexcept;
   void tell(const Entry& entry, Known& known, Thread thread) const;
-  // Ends the checks of an object that dropped claims have no reason to leave behind.
+  // Of the object's dropped claims, leaves those with no heir, and ends those that others stand
+  // for.
   void prune(ObjectId id);
   void end(const Entry& entry, Known& known);
   // Forgets what has ended, unless a pin needs it.
@@ -149,11 +187,13 @@ class ClaimedObjects {
   HashMap<protocol::Key, Claim> claims_;
   HashSet<protocol::Key> standing_;  // The program has these, and no loss has been noted.
   std::map<Entry, Known> known_;
+  std::array<std::atomic<std::uint32_t>, buckets> by_page_{};  // Counts those.
   Moment now_ = 0;
   std::multiset<Moment> pins_;
   // Oldest first. It has room for all of `known_`, so that a release needs no memory.
   std::vector<std::pair<Moment, Entry>> ended_;
   std::vector<OwnCommit> unanswered_;
+  std::vector<std::pair<protocol::Key, std::shared_ptr<Call>>> proofs_;
 };
 
 }  // namespace strake::client

@@ -61,7 +61,6 @@ class ForwardReading {
     }
     const std::size_t most_requests = 1 + (ids.size() / most_searches);
     protocol::ListCommits request{{participant_.history(), first}, UINT32_MAX, {}, by_page(ids)};
-    if (ids.size() > limits::watched) return std::nullopt;
     Participant::Lock lock = participant_.lock();
     for (std::size_t i = 0; i < most_requests && std::ranges::any_of(wanted_, is_open); ++i) {
       participant_.raise_failure();
@@ -171,8 +170,12 @@ void search_histories(Participant& participant, std::span<LastChange> wanted,
 
 void find_last_changes(Participant& participant, Reader& reader, std::span<LastChange> wanted) {
   bound_by_pages(participant, reader, wanted);
-  if (std::ranges::none_of(wanted, is_open)) return;
-  search_histories(participant, wanted, ForwardReading(participant, wanted).run());
+  while (!wanted.empty()) {
+    const auto batch = wanted.first(std::min(wanted.size(), limits::watched));  // For one request.
+    wanted = wanted.subspan(batch.size());
+    if (std::ranges::none_of(batch, is_open)) continue;
+    search_histories(participant, batch, ForwardReading(participant, batch).run());
+  }
 }
 
 }  // namespace strake::client

@@ -9,6 +9,8 @@
 
 namespace strake::client {
 
+struct LastChange;
+
 // What an update transaction inherits from its earlier attempts.
 struct Inheritance {
   std::optional<TransactionId> id;  // Otherwise it takes a new one.
@@ -48,6 +50,8 @@ class Work {
       note_read_after_loss(id);
     }
   }
+  // In a view: learns which of these were changed before they were left, and forgets the rest.
+  void date_left_claims(std::vector<ClaimedObjects::Entry> entries);
   // For hints: in an update it takes no lock, and may give an old version.
   [[nodiscard]] std::optional<Object> peek(ObjectId id);
   // Likewise, but none that is older than anything that the update has read.
@@ -235,6 +239,9 @@ class Work {
   void lock_presumed_ids();
   void take_serials(Lock& lock, PageId page) STRAKE_REQUIRES(client_mutex);
   void note_read_after_loss(ObjectId id);
+  // Gives one for each object. The entries ascend and are pinned, and their objects have been read.
+  [[nodiscard]] std::vector<LastChange> last_changes_to(
+      Lock& lock, std::span<const ClaimedObjects::Entry> entries) STRAKE_REQUIRES(client_mutex);
   // Throws ClaimLost if the commit would overwrite another's change to an object of a lost claim.
   void check_lost_claims(Lock& lock, std::span<const Redo> parts, ClaimedObjects::Moment began)
       STRAKE_REQUIRES(client_mutex);

@@ -291,8 +291,8 @@ void CheckOuts::on_logged(Transaction& transaction, CommitNumber commit) {
     } else if (is_sound_check_in(*own->terms.change, table_)) {
       check_ins_.add_unmarked(number);
     }
-    if (!own->after) takers_.erase(number);
     if (table_.find(number) == nullptr) takers_[number] = transaction.session;
+    if (!own->after) takers_.erase(number);
     if (table_.find(number) != nullptr) table_.erase(slot);
     if (own->after) table_.insert(slot, std::move(*own->after));
     ended_.apply(std::exchange(admitted_, {}));
@@ -424,6 +424,18 @@ std::optional<Failure> CheckOuts::plan(const Session& session, protocol::BreakCh
   return std::nullopt;
 }
 
+std::optional<Failure> CheckOuts::plan(const Session& session, protocol::PurgeCheckOut order,
+                                       After& /*after*/) const {
+  if (session.peer.role != Role::administrator) return only_administrators();
+  if (ended_.contains(order.number)) return std::nullopt;
+  return table_.once_durable(
+      order.number,
+      {Cause::not_found,
+       fmt::format("there is no ended check-out {}; `strake check-out list --ended` shows those "
+                   "that there are",
+                   order.number)});
+}
+
 Failure CheckOuts::no_such(CheckOutNumber number) const {
   return table_.once_durable(
       number, {Cause::not_found,
@@ -440,6 +452,9 @@ bool CheckOuts::is_taker(CheckOutNumber number, SessionId session) const {
 EndedCheckOuts::Edits CheckOuts::edits_for(const protocol::CheckOutTerms::Change& change,
                                            const Session& session) const {
   if (std::holds_alternative<protocol::TakeCheckOut>(change)) return {};
+  if (const auto* order = std::get_if<protocol::PurgeCheckOut>(&change)) {
+    return ended_.purging(order->number);
+  }
   const CheckedOut& going = *table_.find(number_in(change));
   if (const auto* order = std::get_if<protocol::BreakCheckOut>(&change)) {
     if (!order->forget) return {};

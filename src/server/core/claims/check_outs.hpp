@@ -35,6 +35,7 @@ class CheckOuts {
   [[nodiscard]] std::optional<Failure> why_unknown();
   // As stored, with what is kept of those that have ended.
   [[nodiscard]] std::size_t bytes() const { return table_.bytes() + ended_.bytes(); }
+  [[nodiscard]] const CheckOutTable& ended() const { return ended_.table(); }
 
  private:
   void load(const Page& page);
@@ -54,6 +55,8 @@ class CheckOuts {
   [[nodiscard]] std::optional<Failure> plan(const Session& session, protocol::CheckIn check_in,
                                             After& after) const;
   [[nodiscard]] std::optional<Failure> plan(const Session& session, protocol::BreakCheckOut order,
+                                            After& after) const;
+  [[nodiscard]] std::optional<Failure> plan(const Session& session, protocol::PurgeCheckOut order,
                                             After& after) const;
   [[nodiscard]] std::optional<Failure> obstacle(const Session& session,
                                                 const CheckedOut& wanted) const;

@@ -5,13 +5,14 @@
 namespace strake::core {
 
 // What is kept of the check-outs that an administrator ended: those that were forgotten, or broken
-// and then checked in. They are not listed, and keep nobody else
+// and then checked in, or that a restore saw itself undo. They keep nobody else
 // out. But any tool of the account may still have a draft, and the server cannot tell which.
 //
 // 1. The account's commit to what one covers is refused, unless it requires or relies on a standing
 //    check-out of that, or its session has asked to check the ended one in.
+//    To bring a dropped file back replaces nobody's work, and is not refused.
 // 2. One loses whatever is covered by another check-out of the account, as that is checked in or
-//    ends. It goes once nothing is left of it.
+//    ends. It goes once nothing is left of it, or an administrator purges it.
 class EndedCheckOuts {
  public:
   // What becomes of some of their slots. Nothing empties one.
@@ -25,6 +26,7 @@ class EndedCheckOuts {
   void load(std::map<CheckOutSlot, CheckedOut>& stored);
   [[nodiscard]] bool empty() const { return ended_.empty(); }
   [[nodiscard]] std::size_t bytes() const { return ended_.bytes(); }
+  [[nodiscard]] const CheckOutTable& table() const { return ended_; }
   [[nodiscard]] std::map<CheckOutSlot, const CheckedOut*> all() const;
   [[nodiscard]] const CheckedOut* at(CheckOutSlot slot) const;
   [[nodiscard]] bool contains(CheckOutNumber number) const {
@@ -40,6 +42,7 @@ class EndedCheckOuts {
   [[nodiscard]] Edits superseded_by(const CheckedOut& going) const;
   // The same, and it is kept here.
   [[nodiscard]] Edits keeping(CheckedOut going, const std::string& administrator) const;
+  [[nodiscard]] Edits purging(CheckOutNumber number) const { return {{slot_of(number), {}}}; }
   // Adds the erasing of those whose accounts have gone.
   void drop_orphans(const Accounts& accounts, Edits& edits) const;
   void apply(Edits edits);

@@ -91,7 +91,7 @@ bool Committer::commit(Transaction& transaction, MessageNumber request, protocol
   transaction.note = encoded_note(transaction, commit);
   if (commit.check_outs) {
     if (commit.check_outs->change) transaction.pages.push_back(check_out_page);
-    transaction.pending.weight += encoded_size(*commit.check_outs);
+    transaction.pending.weight += commit.check_outs->weight();
     transaction.check_outs =
         std::make_unique<Transaction::CheckOuts>(std::move(*commit.check_outs));
   }

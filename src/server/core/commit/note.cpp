@@ -20,6 +20,10 @@ std::string event_of(protocol::BreakCheckOut order) {
   return fmt::format("check-out {} is {}", order.number, order.forget ? "removed" : "broken");
 }
 
+std::string event_of(protocol::PurgeCheckOut order) {
+  return fmt::format("the ended check-out {} is purged", order.number);
+}
+
 std::vector<FileId> files_dropped_by(const protocol::CheckOutTerms& terms) {
   std::vector<FileId> dropped = terms.dropped_files;
   std::vector<FileId> returned = terms.returned_files;

@@ -50,11 +50,13 @@ void answer(const Exchange& exchange, protocol::TakeClaim& take) {
   });
 }
 
-void answer(const Exchange& exchange, protocol::ListCheckOuts /*list*/) {
+void answer(const Exchange& exchange, protocol::ListCheckOuts wanted) {
   const auto& [core, session, requester, now] = exchange;
   if (const auto failure = core.check_outs.why_unknown()) return exchange.reply(*failure);
   std::vector<CheckOutTable::Entry> entries;
-  for (const auto& [slot, entry] : core.check_out_table.all()) entries.push_back(entry);
+  const CheckOutTable& table =
+      wanted.ended.value.value_or(false) ? core.check_outs.ended() : core.check_out_table;
+  for (const auto& [slot, entry] : table.all()) entries.push_back(entry);
   const std::size_t weight = entries.capacity() * sizeof(CheckOutTable::Entry);
   auto copy = [entries = std::move(entries), rights = exchange.shared_rights(),
                account = session.peer.account](Store& /*unused*/, HostServices* /*unused*/) {

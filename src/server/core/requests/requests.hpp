@@ -28,7 +28,7 @@ void answer(const Exchange& exchange, const protocol::AskOutcome& ask);
 
 // claims.cpp
 void answer(const Exchange& exchange, protocol::TakeClaim& take);
-void answer(const Exchange& exchange, protocol::ListCheckOuts list);
+void answer(const Exchange& exchange, protocol::ListCheckOuts wanted);
 
 // watches.cpp
 void answer(const Exchange& exchange, protocol::TakeWatch& take);

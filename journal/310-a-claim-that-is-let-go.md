@@ -1,0 +1,39 @@
+# A claim that is let go
+
+## The problem
+
+A save under a lost claim is checked only while the program keeps that claim ([VK2](bugs/VK2-a-lost-claim-that-was-let-go.md)). A `with` block or a destructor lets go of it without the program ever learning of the loss.
+The library cannot see drafts, so it cannot know when the last one has gone. And a connection may live for weeks, so a check that never ends would refuse plain updates for ever.
+
+## Options
+
+None was timed. They differ in what they refuse.
+
+| Option | Verdict |
+|---|---|
+| Keep the check until any thread reads the object | A panel that shows the part excuses the editor's draft |
+| Keep it as if the claim still lived | Every later change by anyone refuses a save. A program on a pool of threads that begins again after `ClaimLost` can be refused for ever, since the first claim's thread never reads |
+| Have `release()` throw | It is `noexcept`, and a destructor cannot |
+| Keep it for earlier changes, and look those up at the next save | By then the trail may be trimmed, so any edit on the page counts. Every failover would leave a needless refusal for each claim |
+| **Keep it for earlier changes, and look those up as it is let go** | Chosen. Objects that nobody changed are forgotten at once, which is nearly all |
+
+## The rule
+
+It is in `engine/claims/claimed_objects.hpp`. Changes after the letting go do not count: a claim that was never lost would not have stopped them either.
+With no session to ask, the first state of the next one is the bound. A claim that seemed held is left too, until its session answers once more.
+
+## What it costs
+
+- Letting go of a lost claim takes a view of its objects, and one to three more round trips if their pages changed. It waits for a silent server, as letting go of a held one does.
+- Any update of such an object can get one `ClaimLost`, even if its bytes did not come from the old draft. A program that meant to overwrite must first read the object.
+- A changed object's record stays until the connection commits to it. Reads take the connection's mutex only for pages that hash like one with a record. Before, all did while any claim was lost.
+
+## What it cannot do
+
+A program that ignores `ClaimLost`, reads the object and saves its old draft again looks just like one that has merged. A draft that outlives its connection needs a check-out.
+
+## Tests that changed
+
+Twelve tests asserted that a blind write passes after the letting go, or began their next round with one. They now read first. Four called `release()` on the thread that then mends the link, and now call it on another.
+The seeds' checker explained a refusal by changes since the process's last claim. It now goes back to the last claim before the process last wrote the object. The workload's own complaint is waived if an earlier claim on the object may have been lost.
+The edits that must succeed once the faults have stopped may be refused once, which the checker must explain, and must then pass.
