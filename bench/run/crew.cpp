@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 
 #include <barrier>
+#include <numeric>
 #include <thread>
 
 #include "bench/run/relay.hpp"
@@ -46,7 +47,7 @@ class Member {
     std::uint32_t attempts = 0;
     client();
     try {
-      read_habitual(attempts);
+      for (const Plan& plan : planner_.cache_fillers()) client().execute(plan, attempts);
     } catch (const WrongAnswer& error) {
       stage_.score.complain(error);
     }
@@ -74,23 +75,7 @@ class Member {
 
       Plan& plan = planner_.plan(result.job, result.due);
       if (result.job == Job::thought) plan.think_until = due;
-      if (is_latecomer()) hang_up();
-      const Counters at_start = client_ ? client_->counters() : Counters{};
-      if (surveyor_) surveyor_->begin();
-      if (!attempt([&] {
-            is_latecomer() ? open(result.attempts) : client().execute(plan, result.attempts);
-          })) {
-        result.end = Result::End::failed;
-      }
-      result.ended = Clock::now() - origin;
-      if (surveyor_) result.survey = surveyor_->end();
-      if (!is_view(result.job)) result.waits = last_waits();
-      if (client_) {
-        const Counters before = std::exchange(counted_, client_->counters());
-        result.traffic = Traffic::between(before, counted_);
-        // Nothing waited for what was exchanged between transactions.
-        result.traffic.round_trips = round_trips_between(at_start, counted_);
-      }
+      carry_out(plan, result, origin);
       stage_.score.record(result);
     }
     // Leaving early would put a wave of disconnections into the last moments measured.
@@ -103,23 +88,42 @@ class Member {
     return stage_.workload.role(number_) == Role::latecomer;
   }
 
-  void read_habitual(std::uint32_t& attempts) {
-    for (const Plan& plan : planner_.cache_fillers()) client().execute(plan, attempts);
-  }
-
-  void hang_up() {
-    client_.reset();
-    counted_ = {};
-  }
-
-  // Half of the programs scan their whole block, and half ask for what they use.
-  void open(std::uint32_t& attempts) {
-    if (number_ % 2 == 0) {
-      const RunNumber home = territory_.home_run(territory_.home(number_, {}), 0);
-      return client().inspect({.first_block = territory_.shape().block_of(home)}, attempts);
+  void carry_out(const Plan& plan, Result& result, Clock::time_point origin) {
+    const bool opens = result.job == Job::opening;
+    if (opens) {
+      client_.reset();
+      counted_ = {};
     }
-    read_habitual(attempts);
-    attempts -= planner_.cache_fillers().size() - 1;
+    const Counters at_start = client_ ? client_->counters() : Counters{};
+    if (surveyor_) surveyor_->begin();
+    if (!attempt(
+            [&] { opens ? open(result.attempts) : client().execute(plan, result.attempts); })) {
+      result.end = Result::End::failed;
+    }
+    result.ended = Clock::now() - origin;
+    if (surveyor_) result.survey = surveyor_->end();
+    if (!is_view(result.job)) result.waits = last_waits();
+    if (client_) {
+      const Counters before = std::exchange(counted_, client_->counters());
+      result.traffic = Traffic::between(before, counted_);
+      // Nothing waited for what was exchanged between transactions.
+      result.traffic.round_trips = round_trips_between(at_start, counted_);
+    }
+  }
+
+  // Half of the programs scan their block. The others prefetch it, a home's worth in each view.
+  void open(std::uint32_t& attempts) {
+    const Shape& shape = territory_.shape();
+    const Block block =
+        shape.block(shape.block_of(territory_.home_run(territory_.home(number_, {}), 0)));
+    if (number_ % 2 == 0) return client().inspect({.first_block = block.number}, attempts);
+    Plan piece;
+    for (std::uint32_t read = 0; read < block.runs; read += piece.runs.size()) {
+      piece.runs.resize(std::min(territory_.home_runs(), block.runs - read));
+      std::iota(piece.runs.begin(), piece.runs.end(), block.first + read);
+      attempts = 0;
+      client().execute(piece, attempts);
+    }
   }
 
   Client& client() {
