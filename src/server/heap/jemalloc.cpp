@@ -24,6 +24,7 @@
 #include "base/check.hpp"
 #include "base/mutex.hpp"
 #include "base/priority.hpp"
+#include "heap/idle_memory.hpp"
 #include "heap/ready_memory.hpp"
 
 // One arena, so that what any thread frees every other can use. It asks for memory as it needs it.
@@ -38,7 +39,6 @@ const char* malloc_conf =
 namespace strake::heap {
 namespace {
 
-constexpr std::size_t huge_page = std::size_t{2} << 20;
 constexpr std::size_t region_size = 128 * huge_page;
 constexpr std::size_t longest_lead = 32 * huge_page;
 constexpr std::chrono::milliseconds measuring_interval{50};
@@ -120,9 +120,16 @@ class Frontier {
   std::size_t taken_ STRAKE_GUARDED_BY(mutex_) = 0;
 };
 
-Frontier* frontier = nullptr;  // Never destroyed: its thread outlives main().
+// Never destroyed: their threads outlive main().
+Frontier* frontier = nullptr;
+IdleMemory* idle = nullptr;
 
-// The hooks that are left out make jemalloc keep what it no longer needs, for reuse.
+IdleMemory::Range range_in(void* extent, std::size_t offset, std::size_t size) {
+  return {static_cast<std::byte*>(extent) + offset, size};
+}
+
+// A purge decommits, and only falls back on `purge_forced`. Hooks that are left out make jemalloc
+// keep what it no longer needs, for reuse.
 extent_hooks_t hooks{
     .alloc = [](extent_hooks_t*, void* wanted_address, std::size_t size, std::size_t alignment,
                 bool* zeroed, bool* committed, unsigned) -> void* {
@@ -130,6 +137,14 @@ extent_hooks_t hooks{
       *zeroed = *committed = true;
       return frontier->take(size, alignment);
     },
+    .commit =
+        [](extent_hooks_t*, void* extent, std::size_t, std::size_t offset, std::size_t size,
+           unsigned) {
+          idle->reuse(range_in(extent, offset, size));
+          return false;
+        },
+    .decommit = [](extent_hooks_t*, void* extent, std::size_t, std::size_t offset, std::size_t size,
+                   unsigned) { return !idle->keep(range_in(extent, offset, size)); },
     .purge_forced =
         [](extent_hooks_t*, void* extent, std::size_t, std::size_t offset, std::size_t size,
            unsigned) {
@@ -162,9 +177,12 @@ std::uint64_t resident_bytes() {
   const std::uint64_t margin = std::max(limit / 128, std::min<std::uint64_t>(limit / 12, 16 << 20));
   for (std::uint64_t before = 0;;) {
     const std::uint64_t resident = resident_bytes();
-    if (resident > limit - margin) mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+    if (resident + margin > limit) {
+      mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);  // What is free becomes idle.
+      idle->release(resident + (2 * margin) - limit);
+    }
     const bool closing_in =
-        resident > std::exchange(before, resident) && resident + 4 * margin > limit;
+        resident != std::exchange(before, resident) && resident + 4 * margin > limit;
     std::this_thread::sleep_for(closing_in ? measuring_interval / 10 : measuring_interval);
   }
 }
@@ -221,6 +239,7 @@ void stop_caching() {
 
 void keep_memory_ready(std::uint64_t limit) {
   frontier = new Frontier(std::min(limit / 64, longest_lead));
+  idle = new IdleMemory;
   run_for_ever("strake-heap", [] {
     set_priority(Priority::background);  // A virtual machine takes milliseconds over each page.
     frontier->touch_ahead();

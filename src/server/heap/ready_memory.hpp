@@ -14,7 +14,7 @@ void use_own_settings(char** arguments);
 // From now on the heap grows into memory that a background thread has already touched, and keeps
 // what it has. Touching a fresh huge page takes up to a millisecond, and a filling cache would
 // otherwise spend that on the commit path a hundred times a second. Free memory goes back to the
-// system only when the process nears `limit` resident bytes.
+// system only when the process nears `limit` resident bytes, and only as much as must.
 void keep_memory_ready(std::uint64_t limit);
 
 // Each thread keeps up to about 25 MB of what it has freed, for speed, and a server has scores of

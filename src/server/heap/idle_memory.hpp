@@ -1,0 +1,70 @@
+#pragma once
+#include <array>
+#include <bitset>
+#include <cstddef>
+#include <span>
+
+#include "base/mutex.hpp"
+
+namespace strake::heap {
+
+inline constexpr std::size_t huge_page = std::size_t{2} << 20;
+
+// Keeps what the allocator has no use for, and chooses what goes back to the system.
+//
+// Giving back any of a huge page splits it for good, and a memory miss in the rest then takes about
+// twice as long. Nearly every huge page has a little free memory. So only as much goes back as
+// must: from those that are split already, and then from the emptiest (journal/341).
+//
+// It never calls the allocator. Ranges are in whole pages of the system. Thread-safe.
+class IdleMemory {
+ public:
+  using Range = std::span<std::byte>;
+
+  IdleMemory() = default;
+  IdleMemory(const IdleMemory&) = delete;
+  IdleMemory& operator=(const IdleMemory&) = delete;
+  ~IdleMemory();
+
+  // Says whether it could take the range.
+  [[nodiscard]] bool keep(Range range);
+  // Hands back some of what it took, filled with zeros.
+  void reuse(Range range);
+  // Gives at least so many bytes back to the system, or else all that it has.
+  void release(std::size_t bytes);
+
+ private:
+  static constexpr std::size_t unit = 4096;
+  static constexpr std::size_t units = huge_page / unit;
+  using Units = std::bitset<units>;
+
+  struct HugePage {
+    Units idle;  // And resident.
+    bool is_split = false;
+
+    // Those of a higher rank go back first.
+    [[nodiscard]] std::size_t rank() const { return is_split ? units + 1 : idle.count(); }
+    // Says how many bytes went.
+    std::size_t release(std::byte* begin);
+  };
+  struct Group {
+    static constexpr std::size_t bytes = 1024 * huge_page;
+    Group* next = nullptr;
+    std::byte* begin = nullptr;
+    std::array<HugePage, bytes / huge_page> pages{};
+  };
+
+  // Calls `each(begin, Units)` for the part of the range that is in each huge page.
+  template <class Each>
+  static void for_each_part(Range range, Each each);
+  // Null if there is no memory for its record.
+  [[nodiscard]] HugePage* page_at(std::byte* begin) STRAKE_REQUIRES(mutex_);
+  // Calls `each(HugePage&, begin)` for those that have idle memory, under the mutex.
+  template <class Each>
+  void for_each_idle(Each each);
+
+  Mutex mutex_;
+  Group* groups_ STRAKE_GUARDED_BY(mutex_) = nullptr;  // None is ever removed.
+};
+
+}  // namespace strake::heap
