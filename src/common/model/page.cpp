@@ -85,19 +85,19 @@ std::optional<Object> Page::find_in_remnant(Serial wanted) const {
   return object;
 }
 
-void Page::warm_around(std::size_t index) const {
-  const auto warm_near = [](Bytes bytes, std::size_t offset, std::size_t radius) {
+Page::Places Page::around(std::size_t index) const {
+  const auto near_to = [](Bytes bytes, std::size_t offset, std::size_t radius) {
     const Bytes rest = bytes.subspan(offset - std::min(offset, radius));
-    strake::warm(rest.first(std::min(rest.size(), 2 * radius)));
+    return rest.first(std::min(rest.size(), 2 * radius));
   };
   const Bytes objects = image_.bytes().subspan(slot_offset(count_));
-  warm_near(image_.bytes(), slot_offset(index), (reach + 4) * sizeof(Slot));
-  warm_near(objects, objects.size() * index / count_, 256);
+  return {near_to(image_.bytes(), slot_offset(index), (reach + 4) * sizeof(Slot)),
+          near_to(objects, objects.size() * index / count_, 256)};
 }
 
 Page::Window Page::window(Serial wanted) const {
   const std::size_t middle = guess(wanted);
-  warm_around(middle);
+  for (const Bytes place : around(middle)) warm(place);
   const std::size_t low = middle - std::min(middle, reach);
   const std::size_t high = std::min<std::size_t>(middle + reach, count_);
   const bool within =

@@ -1,4 +1,5 @@
 #pragma once
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -69,7 +70,7 @@ class Page {
   // The index of the first object whose serial is at least `wanted`, or count().
   [[nodiscard]] std::size_t lower_bound(Serial wanted) const {
     if (const Serial index = dense_index(wanted); index < count_) {
-      warm_object(index);
+      warm(likely_object(index));
       if (serial(index) == wanted) return index;
     }
     auto [low, span] = guess(wanted) == 0 ? Window{0, count_} : window(wanted);
@@ -88,19 +89,19 @@ class Page {
   }
   [[nodiscard]] bool is_lost(Serial serial) const;
 
-  // Starts the memory misses of find().
-  void warm(Serial wanted) const {
+  // The slots that find() will probably read, and where the object probably is. This reads neither.
+  using Places = std::array<Bytes, 2>;
+  [[nodiscard]] Places likely_places(Serial wanted) const {
     if (const Serial index = dense_index(wanted); index < count_) {
-      strake::warm({image_.data() + slot_offset(index) - sizeof(Slot), 2 * sizeof(Slot)});
-      warm_object(index);
-    } else if (guess(wanted) != 0) {
-      warm_around(guess(wanted));
-    } else {
-      warm_slots();
+      // After an erasure it takes a search.
+      const Bytes pair =
+          image_.bytes().subspan(slot_offset(index) - sizeof(Slot), 2 * sizeof(Slot));
+      return {count_ <= few_slots ? slots() : pair, likely_object(index)};
     }
+    return guess(wanted) != 0 ? around(guess(wanted)) : Places{slots()};
   }
   // Starts bringing the slots into the processor's cache.
-  void warm_slots() const { strake::warm({image_.data(), std::min(slot_offset(count_), size())}); }
+  void warm_slots() const { warm(slots()); }
 
   [[nodiscard]] std::vector<Object> objects() const;
   // Only the objects in `serials`.
@@ -132,6 +133,8 @@ class Page {
     [[nodiscard]] std::size_t end() const { return kind_and_end & ((1U << kind_shift) - 1); }
   };
 
+  static constexpr std::size_t few_slots = 48;
+
   struct Window {
     std::size_t low;
     std::size_t span;
@@ -150,12 +153,15 @@ class Page {
   }
   // A page as it was filled has its serials in order from the first, and objects of like sizes.
   // So the memory misses for the slot and the object can overlap.
-  void warm_object(std::size_t index) const {
+  [[nodiscard]] Bytes likely_object(std::size_t index) const {
     const std::size_t likely =
         slot_offset(count_) + (size() - slot_offset(count_)) / count_ * index;
-    strake::warm(image_.bytes().subspan(likely), 256);
+    return image_.bytes().subspan(likely, std::min<std::size_t>(size() - likely, 256));
   }
-  void warm_around(std::size_t index) const;
+  [[nodiscard]] Places around(std::size_t index) const;
+  [[nodiscard]] Bytes slots() const {
+    return image_.bytes().first(std::min(slot_offset(count_), size()));
+  }
   // The slots to search: a few around the guess if those will do, which spares memory misses.
   [[nodiscard]] Window window(Serial wanted) const;
 

@@ -63,15 +63,6 @@ void Extras::keep(Addition& addition, const PageView& image) {
   if (image.whole()) addition.image = image;
 }
 
-void Extras::warm(std::span<const ObjectId> ids) {
-  if (ids.size() < 2) return;
-  source_.warm(ids, page_of);
-  for (const ObjectId id : ids) {
-    const Addition* addition = find_or_load(page_of(id));
-    if (addition != nullptr && addition->image) addition->image->warm(serial_of(id));
-  }
-}
-
 void Extras::load(std::span<const PageId> pages) {
   source_.warm(pages, std::identity());
   std::vector<PageId> on_disk;

@@ -21,9 +21,8 @@ class Extras {
 
   [[nodiscard]] const protocol::Fetch& fetch() const { return fetch_; }
   [[nodiscard]] const protocol::Pages& reply() const { return reply_; }
+  [[nodiscard]] const PageSource& source() const { return source_; }
 
-  // Starts the memory misses of finding those objects, each step for all of them before the next.
-  void warm(std::span<const ObjectId> ids);
   // Reads together those that are on disk, so that image() need not read them one by one.
   void load(std::span<const PageId> pages);
   // Nothing if the page is not to be had, or so many have been read that the reply must go.

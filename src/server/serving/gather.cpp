@@ -5,6 +5,7 @@
 #include "serving/descent.hpp"
 #include "serving/follow.hpp"
 #include "serving/seek.hpp"
+#include "store/warmer.hpp"
 
 namespace strake::serving {
 namespace {
@@ -68,11 +69,11 @@ void assess(PageSource& source, bool bulk, Item& item) {
 }
 
 // Starts the memory misses of choose_objects().
-void warm_objects(const Item& item) {
+void warm_objects(const Item& item, Warmer& warmer) {
   constexpr std::size_t most_ranges = 8;
   const auto& ranges = item.to_send.ranges();
   for (const auto [first, last] : std::span(ranges.data(), std::min(ranges.size(), most_ranges))) {
-    item.image->warm(first);
+    for (const Bytes place : item.image->likely_places(first)) warmer.add(place);
   }
 }
 
@@ -128,18 +129,20 @@ bool find_images(PageSource& source, PartMaker& parts, bool bulk, Items& items) 
   for (std::span rest(items.data(), items.size()); !rest.empty();) {
     const std::span some = rest.first(std::min(rest.size(), ahead));
     rest = rest.subspan(some.size());
+    Warmer warmer;
     for (Item& item : some) {
       assess(source, bulk, item);
       if (!may_look_up(source, room, item)) continue;
       item.image = source.find(item.request.page);
       if (item.image) {
-        warm_objects(item);
+        warm_objects(item, warmer);
       } else if (!item.upkeep) {
         if (!source.may_wait()) return false;
         waiting.push_back(&item);
         on_disk.push_back(item.request.page);
       }
     }
+    warmer.start();
     for (Item& item : some) {
       if (item.image) choose_objects(parts, room, item);
     }
@@ -182,12 +185,12 @@ bool reaches_further(const protocol::Fetch& fetch, const protocol::Pages& pages)
 }
 
 // Says whether it could, without waiting for the disk unless it may.
-bool add_extras(PageSource& source, PartMaker& parts, const protocol::Fetch& fetch, bool may_guess,
-                protocol::Pages& pages) {
+bool add_extras(PageSource& source, PartMaker& parts, ChainHints* hints,
+                const protocol::Fetch& fetch, bool may_guess, protocol::Pages& pages) {
   if (reaches_further(fetch, pages)) {
     Extras extras(source, fetch, pages, Extras::OnDisk::needed);
     if (fetch.chunks) add_chunks(extras);
-    pages.cut_short = !follow_leads(extras);
+    pages.cut_short = !follow_leads(extras, hints);
     if (!fetch.seeks.empty()) seek(extras);
     if (extras.gave_up()) return false;
     pages.reached = extras.replies(parts);
@@ -196,7 +199,7 @@ bool add_extras(PageSource& source, PartMaker& parts, const protocol::Fetch& fet
     // A client that names siblings would otherwise wait for the disk once for each of them.
     Extras guesses(source, fetch, pages,
                    fetch.siblings.empty() ? Extras::OnDisk::skipped : Extras::OnDisk::needed);
-    guess(guesses);
+    guess(guesses, hints);
     if (guesses.gave_up()) return false;
     pages.followed = guesses.replies(parts);
   }
@@ -206,7 +209,7 @@ bool add_extras(PageSource& source, PartMaker& parts, const protocol::Fetch& fet
 // Each step is taken for every page before the next, so that their memory misses overlap.
 std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& gathering,
                                       PageId page_limit, ImageRoom& room, DiskAccess* disk,
-                                      PartMaker& parts) {
+                                      ChainHints* hints, PartMaker& parts) {
   const protocol::Fetch& fetch = gathering.fetch;
   PageSource source(store, gathering.rights.get(), gathering.state, fetch.bulk, disk, &room);
   protocol::Pages pages{.page_limit = page_limit};
@@ -215,7 +218,8 @@ std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& 
   list_outdated(source, gathering, /*upkeep=*/true, pages.upkeep, items);
   if (!find_images(source, parts, fetch.bulk, items)) return std::nullopt;
   const bool all_fitted = fill(parts, items);
-  if (!add_extras(source, parts, fetch, /*may_guess=*/all_fitted, pages)) return std::nullopt;
+  if (!add_extras(source, parts, hints, fetch, /*may_guess=*/all_fitted, pages))
+    return std::nullopt;
   if (fetch.descent && !fetch.aims_at_leaf()) pages.excerpt = excerpt_for(source, *fetch.descent);
   source.require_unexpired();
   return pages;
@@ -226,14 +230,14 @@ std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& 
 protocol::Pages gather(Store& store, const coherence::Gathering& gathering, PageId page_limit,
                        ImageRoom& room, DiskAccess& disk) {
   PartMaker parts;
-  return *gather(store, gathering, page_limit, room, &disk, parts);
+  return *gather(store, gathering, page_limit, room, &disk, nullptr, parts);
 }
 
 std::optional<protocol::Pages> try_gather(Store& store, const coherence::Gathering& gathering,
-                                          PageId page_limit, ImageRoom& room,
+                                          PageId page_limit, ImageRoom& room, ChainHints& hints,
                                           PartMaker::Memory& memory) {
   PartMaker parts(memory);
-  return gather(store, gathering, page_limit, room, nullptr, parts);
+  return gather(store, gathering, page_limit, room, nullptr, &hints, parts);
 }
 
 }  // namespace strake::serving

@@ -45,7 +45,11 @@ class PageSource {
       const PageId page = page_of_item(*item);
       if (pages.empty() || pages.back() != page) pages.push_back(page);
     }
-    if (pages.size() > 1) store_.warm({pages.data(), pages.size()});
+    store_.warm({pages.data(), pages.size()});
+  }
+  // Likewise for objects, as far as their bytes.
+  void warm(std::span<const ObjectId> ids) const {
+    if (reader_) reader_->warm(ids);
   }
   [[nodiscard]] bool forbids(PageId page) const { return !core::may_read(rights_, page); }
   // What is sent in place of such a page: a remnant that throws Denied, and that no cache keeps.

@@ -17,6 +17,9 @@ class PageReader {
 
   // Nothing if it takes the disk. The page is whole. Throws SnapshotExpired.
   [[nodiscard]] std::optional<PageView> find(PageId page);
+  // Starts the memory misses of finding and reading the objects, each step for all of them before
+  // the next. It changes nothing, and any id will do.
+  void warm(std::span<const ObjectId> ids) const;
   // The size of the images that it holds itself, because their versions were not live.
   [[nodiscard]] std::size_t built_bytes() const { return built_bytes_; }
 

@@ -44,12 +44,12 @@ class PageView {
     }
     return image_->find(wanted);
   }
-  // Starts the first memory misses of find().
-  void warm(Serial wanted) const {
+  // Where find() will have its first memory misses.
+  [[nodiscard]] Page::Places likely_places(Serial wanted) const {
     for (std::size_t index = length_; index-- > 0;) {
-      if (serials_[index] == wanted) return warm_one(edits_[index]);
+      if (serials_[index] == wanted) return {std::as_bytes(std::span(edits_ + index, 1))};
     }
-    image_->warm(wanted);
+    return image_->likely_places(wanted);
   }
 
   template <class Each>

@@ -1,5 +1,6 @@
 #include "store/page_reader.hpp"
 #include "store/store_state.hpp"
+#include "store/warmer.hpp"
 
 namespace strake {
 
@@ -53,6 +54,32 @@ std::optional<PageView> PageReader::find(PageId page) {
   auto view = store_.state_->contents.builder.view(page, state_, bulk_, built_);
   if (built_.begin() != newest_built) built_bytes_ += built_.front().size();
   return view;
+}
+
+void PageReader::warm(std::span<const ObjectId> ids) const {
+  constexpr std::size_t most = 128;  // More would not stay in the nearest cache.
+  ids = ids.first(std::min(ids.size(), most));
+  boost::container::static_vector<PageId, most> pages;
+  for (const ObjectId id : ids) {
+    if (pages.empty() || pages.back() != page_of(id)) pages.push_back(page_of(id));
+  }
+  const PageIndex& index = store_.state_->contents.index;
+  index.warm_live({pages.data(), pages.size()});
+  if (pages.size() < 2) return;
+
+  Warmer warmer;
+  boost::container::static_vector<std::pair<PageView, Serial>, most> views;
+  for (const ObjectId id : ids) {
+    const LivePage* live = index.find_live(page_of(id));
+    const auto view = live != nullptr ? live->view(state_.commit()) : std::nullopt;
+    if (!view) continue;
+    views.emplace_back(*view, serial_of(id));
+    for (const Bytes place : view->likely_places(serial_of(id))) warmer.add(place);
+  }
+  warmer.start();
+  for (const auto& [view, serial] : views) {
+    if (const auto object = view.find(serial)) warmer.add(object->bytes);
+  }
 }
 
 std::optional<std::size_t> Store::page_size(PageId page) const {

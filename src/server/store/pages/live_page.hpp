@@ -80,7 +80,7 @@ class LivePage {
     const std::size_t length = end().length;
     warm_all(std::span(serials(), length + 1));
     warm_all(std::span(edits() + length, 1));
-    newest().warm(serial);
+    for (const Bytes place : newest().likely_places(serial)) warm(place);
   }
   [[nodiscard]] bool has_room_for(std::size_t edits) const {
     return end().length + edits <= capacity_;
