@@ -812,6 +812,26 @@ TEST(StorePages, CompactionWaitsUntilAPeakOfLiveBytesIsForgotten) {
   EXPECT_FALSE(slabs.overgrown());
 }
 
+TEST(StorePages, GarbageMayLieInRoomThatTheFileKeepsAnyway) {
+  constexpr std::uint64_t slab = 64 << 10;
+  storage::Slabs slabs(slab, 200 * slab, 0);
+  for (int i = 0; i < 160; ++i) slabs.restore({i * slab, slab / 2});
+  slabs.finish_restoring();
+  EXPECT_TRUE(slabs.pick_victim(false));
+  slabs.note_reserved(100 * slab);
+  EXPECT_FALSE(slabs.pick_victim(false));
+  EXPECT_TRUE(slabs.pick_victim(true));
+
+  while (!slabs.pick_victim(false)) {
+    auto room = slabs.borrow(storage::Stream::cleaned, slab).value();
+    room.used = slab;
+    slabs.fill(room, block_size, {});
+    slabs.give_back(storage::Stream::cleaned, room);
+  }
+  EXPECT_GE(slabs.usage().free, 4 * slab) << "it begins before the file must grow";
+  EXPECT_FALSE(slabs.overgrown());
+}
+
 TEST(StorePages, AFileThatHasShrunkIsCompactedBeforeItIsOvergrown) {
   constexpr std::uint64_t slab = 64 << 10;
   storage::Slabs slabs(slab, 400 * slab, 0);

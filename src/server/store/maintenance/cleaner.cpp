@@ -10,7 +10,9 @@ constexpr std::size_t pages_per_prune = 8192;
 constexpr std::size_t prunes_per_folded_page = 2;
 // The log may have to queue behind one read of a scan.
 constexpr std::uint64_t usual_scan_read = 1 << 20;
-constexpr std::ptrdiff_t reads_worth_a_scan = 16;
+// On a disk with few operations to spare, and on any other.
+constexpr std::ptrdiff_t reads_worth_a_large_scan = 16;
+constexpr std::ptrdiff_t reads_worth_a_scan = 128;
 
 }  // namespace
 
@@ -280,8 +282,10 @@ std::vector<Image> Cleaner::images_in(Slabs::Index slab, std::uint64_t bytes_per
   sort_unique(*pages);
   auto recipes = contents_.index.recipes_in(slab, *pages);
   const auto uncached = std::ranges::count_if(recipes, [](const Recipe& r) { return !r.start; });
-  return uncached > reads_worth_a_scan ? scan(slab, bytes_per_read)
-                                       : contents_.builder.build(std::move(recipes), Retry::no);
+  const auto most =
+      bytes_per_read > usual_scan_read ? reads_worth_a_large_scan : reads_worth_a_scan;
+  return uncached > most ? scan(slab, bytes_per_read)
+                         : contents_.builder.build(std::move(recipes), Retry::no);
 }
 
 std::vector<Image> Cleaner::scan(Slabs::Index slab, std::uint64_t bytes_per_read) {

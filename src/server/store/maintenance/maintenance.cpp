@@ -165,6 +165,7 @@ void Maintenance::resize_files(bool eager, Tally& tally) {
                                                                             : extended;
   }));
   contents_.file.slabs().keep_at_most(space_.slabs_to_keep());
+  contents_.file.slabs().note_reserved(space_.reserved_in_page_file(backlog_limit_));
   tally.progressed |= giving_back && shrink_pages();
   tally.note(checkpointing_.take([&] { return reserve_state(); }));
   tally.note(resizing_pages_.take([&] { return reserve_pages(); }));

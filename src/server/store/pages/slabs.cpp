@@ -13,6 +13,8 @@ constexpr double space_target = 1.3;
 constexpr std::uint64_t slack_slabs = 4;
 // The file grows freely up to this multiple of the most that has been live.
 constexpr double space_limit = 1.4;
+// Of the room that the file has anyway, this share stays free, for slabs that await a checkpoint.
+constexpr double reserve_kept_free = 1.0 / 8;
 constexpr int slabs_per_shrink = 8;
 constexpr std::uint64_t listed_page_bytes = 1024;
 
@@ -200,6 +202,18 @@ void Slabs::keep_at_most(std::optional<std::size_t> free_slabs) {
   most_kept_ = free_slabs;
 }
 
+void Slabs::note_reserved(std::uint64_t bytes) {
+  const MutexLock lock(mutex_);
+  reserved_ = bytes;
+  bound_ =
+      std::max(bound_, std::min<double>(packed(live_bytes_) + bytes, slabs_.size() * slab_bytes_));
+}
+
+double Slabs::aim() const {
+  const double had_anyway = std::min(packed(static_cast<std::uint64_t>(peak_)) + reserved_, bound_);
+  return std::max(peak_ * space_target, had_anyway - reserved_ * reserve_kept_free);
+}
+
 bool Slabs::can_vacate_end(std::uint64_t bytes) const {
   const MutexLock lock(mutex_);
   const std::size_t count = round_up(bytes, slab_bytes_) / slab_bytes_;
@@ -273,7 +287,7 @@ void Slabs::forget_peak(double share) {
 std::optional<Slabs::Index> Slabs::pick_victim(bool eager) {
   const MutexLock lock(mutex_);
   if (const auto last = most_kept_ ? pick_from_end() : std::nullopt) return compacting_ = last;
-  if (eager || in_use(dead_slabs_ + slack_slabs) > peak_ * space_target) {
+  if (eager || in_use(dead_slabs_ + slack_slabs) > aim()) {
     while (!victims_.empty() && !worth_compacting(victims_.back())) victims_.pop_back();
     if (victims_.empty() && released_since_ranking_ > 0) rank_victims();
     if (!victims_.empty()) return compacting_ = victims_.back();

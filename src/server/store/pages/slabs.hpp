@@ -24,7 +24,8 @@ enum class Stream : std::uint8_t { cleaned, compacted };
 // An image larger than a slab has consecutive slabs to itself.
 //
 // Live bytes fall when a snapshot ends, and soon rise again. The file already has room for their
-// peak, so compaction aims at that: it comes evenly, and finds emptier slabs.
+// peak, so compaction aims at that: it comes evenly, and finds emptier slabs. The file also has
+// room for all that unfolded redo might add. That is seldom needed, so garbage may lie there too.
 class Slabs {
  public:
   using Index = std::uint32_t;
@@ -46,6 +47,9 @@ class Slabs {
 
   // What compaction cannot do without.
   static constexpr Index least_reserve = 1;
+
+  // What so many live bytes take after compaction that is not too costly.
+  [[nodiscard]] static std::uint64_t packed(std::uint64_t live) { return live + live / 8; }
 
   // For up to `most_listed` slabs it remembers which pages were written there.
   Slabs(std::uint64_t slab_bytes, std::uint64_t file_bytes, std::size_t most_listed);
@@ -77,6 +81,8 @@ class Slabs {
   // While this is set, the file gives up all its free slabs but so many, and not only if it is
   // mostly free.
   void keep_at_most(std::optional<std::size_t> free_slabs);
+  // The file keeps this much beside its images, packed, whatever compaction does.
+  void note_reserved(std::uint64_t bytes);
   // Whether compaction can move all the images that lie in the file's last `bytes`.
   [[nodiscard]] bool can_vacate_end(std::uint64_t bytes) const;
 
@@ -117,6 +123,8 @@ class Slabs {
   void note_live_bytes() STRAKE_REQUIRES(mutex_);
   // The bytes of the slabs that are not free.
   [[nodiscard]] double in_use(std::uint64_t ignored_slabs) const STRAKE_REQUIRES(mutex_);
+  // What the slabs in use may take before compaction begins.
+  [[nodiscard]] double aim() const STRAKE_REQUIRES(mutex_);
   [[nodiscard]] std::optional<Index> free_run(Index count) const STRAKE_REQUIRES(mutex_);
   void close(const Room& room) STRAKE_REQUIRES(mutex_);
   void bury_if_empty(Index slab) STRAKE_REQUIRES(mutex_);
@@ -142,6 +150,7 @@ class Slabs {
   double peak_ STRAKE_GUARDED_BY(mutex_) = 0;  // Of the live bytes.
   // For the slabs in use. It falls only as the file shrinks, and stays above compaction's aim.
   double bound_ STRAKE_GUARDED_BY(mutex_) = 0;
+  double reserved_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::uint64_t dead_slabs_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::uint64_t released_since_ranking_ STRAKE_GUARDED_BY(mutex_) = 1;
   int growing_ STRAKE_GUARDED_BY(mutex_) = 0;

@@ -15,7 +15,7 @@ std::uint64_t largest_growth(std::uint64_t stored) { return stored - stored / 33
 
 // What the live images take, or would after compaction that is not too costly.
 std::uint64_t packed(const Slabs::Usage& slabs) {
-  return std::min(slabs.file - slabs.free - slabs.dead, slabs.live + slabs.live / 8);
+  return std::min(slabs.file - slabs.free - slabs.dead, Slabs::packed(slabs.live));
 }
 
 }  // namespace
@@ -202,6 +202,11 @@ std::uint64_t Space::page_file_with(bool more_in_hand, std::uint64_t backlog_lim
 
 std::uint64_t Space::wanted_page_file(std::uint64_t backlog_limit) const {
   return page_file_with(!short_after(page_room_needed(0) / 2), backlog_limit);
+}
+
+std::uint64_t Space::reserved_in_page_file(std::uint64_t backlog_limit) const {
+  if (wants_room() || short_after(backlog_limit)) return 0;
+  return excess(wanted_page_file(backlog_limit), packed(contents_.file.slabs().usage()) + margin_);
 }
 
 Admission Space::check_state(std::uint64_t bytes, Effect effect) {

@@ -105,6 +105,8 @@ class Space {
   [[nodiscard]] bool log_may_grow() const { return log_can_grow_by(0, contents_.backlog.growth()); }
   // How far the page file should grow, and how far it may shrink.
   [[nodiscard]] std::uint64_t wanted_page_file(std::uint64_t backlog_limit) const;
+  // The part of that which is for what commits may add. Zero if the disk is short of room.
+  [[nodiscard]] std::uint64_t reserved_in_page_file(std::uint64_t backlog_limit) const;
   [[nodiscard]] std::uint64_t least_page_file(std::uint64_t backlog_limit) const {
     return page_file_with(true, backlog_limit);
   }
