@@ -194,7 +194,8 @@ void ServerProcess::maintain(Duration& last_step) {
   const Duration interval = options_.maintenance_interval;
   while (true) {
     const Duration began = scheduler_.now();
-    constexpr std::array states{DiskState::quick, DiskState::slow, DiskState::saturated};
+    constexpr std::array states{DiskState{}, DiskState{.slow = true},
+                                DiskState{.slow = true, .stalling = true}};
     store_->note_disk(states.at((run_id_ + began / 5s) % states.size()));
     const bool found_work = options_.readers > 0 ? store_->clean() : store_->maintain();
     last_step = began;

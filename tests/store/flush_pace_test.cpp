@@ -26,6 +26,8 @@ class PacedLog : public testing::Test {
 
   [[nodiscard]] bool waits() const { return pace.next_force() > now; }
 
+  [[nodiscard]] DiskState state() const { return pace.disk_state(now); }
+
   // Twenty quick forces in each tenth of a second.
   Time rationed(Time began) {
     if (began >= refill) {
@@ -45,23 +47,26 @@ TEST_F(PacedLog, KeepsWithinARationAndRecoversWhenItIsLifted) {
   const auto force = [&](Time began) { return rationed(began); };
   EXPECT_GT(run_for(3s, force), 10);
   EXPECT_LT(run_for(60s, force), 10);
-  EXPECT_EQ(pace.disk_state(), DiskState::slow);
+  EXPECT_TRUE(state().slow);
+  EXPECT_FALSE(state().stalling);
   run_for(20s, [](Time began) { return began + 300us; });
   EXPECT_FALSE(waits());
-  EXPECT_EQ(pace.disk_state(), DiskState::quick);
+  EXPECT_FALSE(state().slow);
 }
 
-TEST_F(PacedLog, FindsTheDiskSaturatedWhileSpacedForcesKeepStalling) {
-  run_for(10s, [&](Time began) { return rationed(rationed(rationed(began))); });
-  EXPECT_EQ(pace.disk_state(), DiskState::saturated);
+TEST_F(PacedLog, FindsTheDiskStallingOnlyWhileForcesKeepStalling) {
+  run_for(10s, [&](Time began) { return rationed(rationed(rationed(rationed(began)))); });
+  EXPECT_TRUE(state().stalling);
   run_for(2s, [&](Time began) { return rationed(began); });
-  EXPECT_EQ(pace.disk_state(), DiskState::slow);
+  EXPECT_TRUE(state().slow);
+  EXPECT_FALSE(state().stalling);
 }
 
 TEST_F(PacedLog, NeverWaitsForAnEvenlySlowDisk) {
   run_for(20s, [](Time began) { return began + 10ms; });
   EXPECT_FALSE(waits());
-  EXPECT_EQ(pace.disk_state(), DiskState::slow);
+  EXPECT_TRUE(state().slow);
+  EXPECT_FALSE(state().stalling);
 }
 
 TEST_F(PacedLog, HardlyWaitsForADiskThatStallsByItselfAndSoonForgets) {

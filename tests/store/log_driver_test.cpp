@@ -143,6 +143,32 @@ TEST(LogDriver, OnAQuickDiskTheNextGroupWaitsForTheMark) {
 }
 
 // Cuts the power at each operation of some overlapping groups.
+TEST(LogDriver, HasOtherWorkGiveWayFromAStallUntilTheLogIsCalmOrStandsStill) {
+  DrivenLog log;
+  const auto commit_in = [&](Duration took) {
+    log.rig.disk.before = [&log, took](const Operation& operation) {
+      if (is_mark(operation)) log.time += took;
+      return false;
+    };
+    log.append();
+    log.run();
+    log.rig.disk.before = nullptr;
+    log.rig.store->maintain();
+    return log.rig.store->gives_way();
+  };
+  EXPECT_FALSE(commit_in(300us));
+  EXPECT_FALSE(commit_in(9ms)) << "after one hiccup";
+  EXPECT_TRUE(commit_in(9ms));
+  EXPECT_TRUE(commit_in(300us));
+  log.time += 1s;
+  EXPECT_FALSE(commit_in(300us));
+
+  EXPECT_TRUE(commit_in(50ms));
+  log.time += LogDriver::cap_after;
+  log.run();
+  EXPECT_FALSE(log.rig.store->gives_way());
+}
+
 TEST(LogDriver, NoPowerCutLosesOrHidesTheLossOfWhatWasPublished) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {
     DrivenLog log(seed);

@@ -124,13 +124,13 @@ TEST_P(StoreModel, RandomWalksMatchTheModel) {
   const std::uint64_t end = seeds ? std::stoull(seeds) : 30;
   for (std::uint64_t seed = GetParam(); seed < end && !HasFailure(); seed += walk_shards) {
     SCOPED_TRACE(seed);
-    Walk(seed, DiskState::quick).run(1000);
+    Walk(seed, {}).run(1000);
     SCOPED_TRACE("on a slow disk");
-    Walk(seed, DiskState::slow).run(1000);
-    SCOPED_TRACE("that is saturated");
-    Walk(seed, DiskState::saturated).run(1000);
+    Walk(seed, {.slow = true}).run(1000);
+    SCOPED_TRACE("that stalls");
+    Walk(seed, {.slow = true, .stalling = true}).run(1000);
     SCOPED_TRACE("and with backups on a quick one");
-    Walk(seed, DiskState::quick, /*backups=*/true).run(1000);
+    Walk(seed, {}, /*backups=*/true).run(1000);
   }
 }
 

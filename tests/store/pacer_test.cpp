@@ -18,7 +18,7 @@ class PacedBacklog : public testing::Test {
     for (; steps > 0; --steps) {
       costs.push_back(dirtied);
       backlog.add({.changes = {{1, 1}}, .weight = mib, .dirtied = dirtied});
-      while (pacer.allows(target, {folded, folded})) {
+      while (pacer.allows(target, folded)) {
         const auto batch = backlog.take(1);
         if (!batch) break;
         folded += costs.at(batch->first);

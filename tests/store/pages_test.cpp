@@ -628,7 +628,7 @@ TEST(StorePages, CompactionWaitsForASlowDiskOnceForEachSlab) {
     for (PageId page = 0; page < 2000; page += 2) rig.commit(Rig::erase(object_id(page, 0)));
     rig.options.memory_bytes = 1 << 20;
     rig.store = std::make_unique<Store>(rig.disk, rig.options, 1);
-    rig.store->note_disk(slow ? DiskState::slow : DiskState::quick);
+    rig.store->note_disk({.slow = slow});
     int reads = 0;
     rig.disk.before = [&](const SimDisk::Operation& operation) {
       if (operation.kind == Call::read) ++reads;
@@ -657,7 +657,7 @@ TEST(StorePages, TheFirstWaveOfFoldingIsHardlyLargerThanWhatFollows) {
       rig.commit(Rig::put(object_id(page, 0), std::string(11'500, 'x')));
     }
     rig.idle();
-    rig.store->note_disk(slow ? DiskState::slow : DiskState::quick);
+    rig.store->note_disk({.slow = slow});
     const auto most_written_in_a_spell = [&] {
       std::uint64_t most = 0;
       for (int spell = 0; spell < 16; ++spell) {
@@ -695,14 +695,14 @@ void expect_bounded_file_under_overload(const StoreOptions& options, DiskState d
 }
 
 TEST(StorePages, CompactionKeepsUpWhileTheBacklogStaysFull) {
-  expect_bounded_file_under_overload(with_backlog_of(256 << 10), DiskState::quick, 1000);
+  expect_bounded_file_under_overload(with_backlog_of(256 << 10), {}, 1000);
 }
 
 TEST(StorePages, FoldingWaitsIfItWritesMoreThanCompactionFrees) {
   StoreOptions options = with_backlog_of(256 << 10);
   options.batch_bytes = options.slab_bytes;
   options.receipts_per_file = 1024;  // The list of their files counts as disk use too.
-  expect_bounded_file_under_overload(options, DiskState::slow, 5000);
+  expect_bounded_file_under_overload(options, {.slow = true}, 5000);
 }
 
 // Little log changes many pages, so checkpoints are rare and one fold may rewrite most of the file.
@@ -861,40 +861,19 @@ TEST(StorePages, AFileFullOfGarbageIsNotOvergrownAfterARestart) {
   EXPECT_TRUE(slabs.pick_victim(false));
 }
 
-TEST(StorePages, FoldingGivesWayOnASaturatedDiskUntilTheBacklogIsNearlyFull) {
-  const StoreOptions options;
-  constexpr std::uint64_t limit = 1 << 30;
-  // After one batch of log, and with no credit left from before.
-  const auto allowed = [&](DiskState disk, double fullness, std::uint64_t compacted) {
-    storage::Reclaimer reclaimer(0);
-    storage::Backlog backlog({}, reclaimer);
-    storage::Pacer pacer(options, backlog);
-    pacer.note_disk(disk);
-    backlog.add({.changes = {{1, 1}}, .weight = static_cast<std::uint64_t>(limit * fullness)});
-    EXPECT_TRUE(pacer.allows(limit, {}));
-    backlog.add({.changes = {{1, 1}}, .weight = options.batch_bytes});
-    const std::uint64_t folded = 4 * options.batch_bytes;
-    return pacer.allows(limit, {folded, folded + compacted});
-  };
-  EXPECT_TRUE(allowed(DiskState::slow, 0.88, options.batch_bytes));
-  EXPECT_TRUE(allowed(DiskState::saturated, 0.88, 0));
-  EXPECT_FALSE(allowed(DiskState::saturated, 0.88, options.batch_bytes / 4));
-  EXPECT_TRUE(allowed(DiskState::saturated, 0.96, options.batch_bytes));
-}
-
 TEST(StorePages, FoldingInAHurryLeavesNoDebt) {
   const StoreOptions options;
   constexpr std::uint64_t limit = 1 << 30;
   storage::Reclaimer reclaimer(0);
   storage::Backlog backlog({}, reclaimer);
   storage::Pacer pacer(options, backlog);
-  pacer.note_disk(DiskState::slow);
+  pacer.note_disk(/*slow=*/true);
   const auto allowed_after = [&](std::uint64_t new_log, std::uint64_t folded) {
     storage::Backlog::Entry entry;
     entry.changes.push_back({1, 1});
     entry.weight = new_log;
     backlog.add(entry);
-    return pacer.allows(limit, {folded, folded});
+    return pacer.allows(limit, folded);
   };
   EXPECT_FALSE(allowed_after(limit / 4, limit));
   EXPECT_TRUE(allowed_after(limit / 16, limit));

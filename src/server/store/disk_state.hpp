@@ -1,13 +1,14 @@
 #pragma once
-#include <cstdint>
 
 namespace strake {
 
 // What the log's forces show of the disk.
-enum class DiskState : std::uint8_t {
-  quick,      // Small writes keep out of the log's way.
-  slow,       // It has few operations to spare, so writes are fewer and larger.
-  saturated,  // It is slow, and forces keep stalling. Folding gives way while it can.
+struct DiskState {
+  // It has few operations to spare, so writes are fewer and larger. Otherwise small ones keep out
+  // of the log's way.
+  bool slow = false;
+  // Forces have just been held up, so other work should give way.
+  bool stalling = false;
 };
 
 }  // namespace strake

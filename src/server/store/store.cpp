@@ -212,6 +212,8 @@ bool Store::make_room() {
 
 void Store::note_disk(DiskState state) { state_->maintenance.note_disk(state); }
 
+bool Store::gives_way() const { return state_->maintenance.gives_way(); }
+
 StoreStatus Store::status() const {
   const State& state = *state_;
   const Root root = state.checkpoints.root();

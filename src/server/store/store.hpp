@@ -322,6 +322,8 @@ class Store {
   // All the pages that are set aside, or one page's with their objects. From any thread. Throws
   // DiskError if the whole disk fails.
   [[nodiscard]] AsidePages read_aside(std::optional<PageId> page);
+  // Whether reads that can wait should leave the disk to the log.
+  [[nodiscard]] bool gives_way() const;
   // Whether commits are about to wait for the cleaner while reads queue, so that it should have the
   // disk.
   [[nodiscard]] bool cleaner_behind() const;

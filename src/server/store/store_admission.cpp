@@ -148,8 +148,7 @@ Admission Store::admit_accounts(const AccountRecord& record) {
 
 bool Store::cleaner_behind() const {
   const State& state = *state_;
-  const std::uint64_t target = state.maintenance.backlog_target();
-  return !state.space.stuck && state.contents.backlog.weight() >= target - target / 16 &&
+  return !state.space.stuck && state.maintenance.is_behind() &&
          state.contents.file.read_delay() >= queueing_read;
 }
 

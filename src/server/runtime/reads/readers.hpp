@@ -38,7 +38,7 @@ class Readers {
   [[nodiscard]] bool is_old(CommitNumber state);
 
   Store& store_;
-  ViewPace pace_{[this] { return store_.cleaner_behind(); }};
+  ViewPace pace_{[this] { return store_.gives_way() || store_.cleaner_behind(); }};
   Mutex sampling_;
   Time sampled_ STRAKE_GUARDED_BY(sampling_);
   CommitNumber newest_then_ STRAKE_GUARDED_BY(sampling_) = 0;

@@ -15,12 +15,16 @@ constexpr Duration shortest_stall = 5ms;
 constexpr Duration shortest_gap = 300us;
 constexpr Duration longest_gap = 16ms;
 constexpr Duration slow_force = 2ms;
+// Any disk has hiccups. So forces may be held up for a twentieth of the time, and this long on end.
+constexpr int calm_per_stall = 20;
+constexpr Duration longest_hiccup = 10ms;
+constexpr Duration stalling_lasts = 500ms;
 
 }  // namespace
 
 void FlushPace::note(Duration took, Time ended) {
   usual_.note(took);
-  if (took > std::max(8 * usual_.get(), shortest_stall)) stalled_ += took;
+  if (took > std::max(8 * usual_.get(), shortest_stall)) note_stall(took, ended);
   ++forces_;
   if (ended - window_began_ < pace_window) return;
 
@@ -28,6 +32,14 @@ void FlushPace::note(Duration took, Time ended) {
   window_began_ = ended;
   stalled_ = {};
   forces_ = 0;
+}
+
+void FlushPace::note_stall(Duration took, Time ended) {
+  stalled_ += took;
+  made_up_at_ = std::max(made_up_at_, ended) + calm_per_stall * took;
+  if (made_up_at_ <= ended + calm_per_stall * longest_hiccup) return;
+  made_up_at_ = ended + calm_per_stall * longest_hiccup;
+  stalling_until_ = ended + stalling_lasts;
 }
 
 void FlushPace::widen() {
@@ -53,10 +65,8 @@ void FlushPace::narrow() {
   patience_ = 1;
 }
 
-DiskState FlushPace::disk_state() const {
-  if (std::max(gap_, usual_.get()) <= slow_force) return DiskState::quick;
-  const bool stalling = gap_ > slow_force && calm_windows_ < windows_to_recover;
-  return stalling ? DiskState::saturated : DiskState::slow;
+DiskState FlushPace::disk_state(Time now) const {
+  return {.slow = std::max(gap_, usual_.get()) > slow_force, .stalling = now < stalling_until_};
 }
 
 }  // namespace strake

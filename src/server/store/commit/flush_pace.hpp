@@ -33,15 +33,19 @@ class FlushPace {
   // A group has had the disk for this long, with its mark.
   void note(Duration took, Time ended);
   [[nodiscard]] Time next_force() const { return last_began_ + gap_; }
-  [[nodiscard]] DiskState disk_state() const;
+  [[nodiscard]] DiskState disk_state(Time now) const;
 
  private:
+  void note_stall(Duration took, Time ended);
   void widen();
   void narrow();
 
   UsualTime usual_;
   Duration gap_{};
   Time last_began_;
+
+  Time made_up_at_;  // When calm will have made up for the stalls so far.
+  Time stalling_until_;
 
   Time window_began_;
   Duration stalled_{};  // In this window.

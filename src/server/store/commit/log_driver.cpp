@@ -133,7 +133,7 @@ void LogDriver::note_disk(Duration took, Time now) {
   last_group_ = took;
   pace_.note(took, now);
   host_.note_force(took);
-  store_.note_disk(pace_.disk_state());
+  store_.note_disk(pace_.disk_state(now));
 }
 
 void LogDriver::index() {
@@ -158,6 +158,7 @@ void LogDriver::index() {
 void LogDriver::cap() {
   store_.cap_log();
   const Latched latched(latch_);
+  store_.note_disk(pace_.disk_state(never));  // Nothing need give way to a log that stands still.
   cap_at_ = never;
   forcing_ = false;
 }

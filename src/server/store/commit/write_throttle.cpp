@@ -17,8 +17,8 @@ constexpr WriteThrottleTime credit_lasts{0.05};
 
 bool WriteThrottle::allows(std::uint64_t backlog, std::uint64_t limit, Time now) {
   const WriteThrottleTime passed = now - std::exchange(credited_, now);
-  const std::uint64_t quarter = limit / 4;
-  const std::uint64_t used = excess(backlog, limit - quarter);
+  const std::uint64_t quarter = limit - free_until(limit);
+  const std::uint64_t used = excess(backlog, free_until(limit));
   if (used == 0 || crossing_time_ == Duration{}) {
     credit_ = 0;
     return true;

@@ -15,6 +15,7 @@ class WriteThrottle {
   // Halfway through that last quarter, the rate would cross all of it in `crossing_time`.
   explicit WriteThrottle(Duration crossing_time) : crossing_time_(crossing_time) {}
 
+  [[nodiscard]] static std::uint64_t free_until(std::uint64_t limit) { return limit - limit / 4; }
   [[nodiscard]] bool allows(std::uint64_t backlog, std::uint64_t limit, Time now);
   void charge(std::uint64_t bytes) { credit_ -= static_cast<double>(bytes); }
 

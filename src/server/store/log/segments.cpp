@@ -9,8 +9,11 @@
 namespace strake::storage {
 namespace {
 
-constexpr const char* unfinished = "log/segment-new";
 constexpr std::uint64_t fill_bytes = 512 << 10;
+
+std::string unfinished(std::size_t number) {
+  return number == 0 ? "log/segment-new" : fmt::format("log/segment-new-{}", number);
+}
 
 void fill_with_zeros(File& file, std::uint64_t size) {
   Blocks memory;
@@ -72,17 +75,23 @@ void Segments::report_unreleased_format(std::uint64_t address) const {
                             disk_.path(name(address))));
 }
 
-bool Segments::extend(bool fill) {
-  const auto file = create_reserved(disk_, unfinished, size_);
-  if (!file) return false;
-  if (fill) fill_with_zeros(*file, size_);
-  file->force();
-  if (!disk_.rename(unfinished, name(end()))) {
-    disk_.remove(unfinished);
-    return false;
+bool Segments::extend(bool fill, std::size_t most) {
+  if (last_is_empty_) most = 1;  // As in reuse_spares().
+  std::vector<std::unique_ptr<File>> files;
+  while (files.size() < most) {
+    auto file = create_reserved(disk_, unfinished(files.size()), size_);
+    if (!file) break;
+    if (fill) fill_with_zeros(*file, size_);
+    files.push_back(std::move(file));
   }
+  for (const auto& file : files) file->force();
+  std::size_t added = 0;
+  while (added < files.size() && disk_.rename(unfinished(added), name(end() + added * size_)))
+    ++added;
+  for (std::size_t left = added; left < files.size(); ++left) disk_.remove(unfinished(left));
+  if (added == 0) return false;
   disk_.force_folder(folder);
-  note_whole_until(end() + size_);
+  note_whole_until(end() + added * size_);
   return true;
 }
 

@@ -44,9 +44,9 @@ class Segments {
   [[noreturn]] void report_damage(std::uint64_t address, std::string_view what) const;
   [[noreturn]] void report_unreleased_format(std::uint64_t address) const;
 
-  // Adds a segment, or says that there is no room. Forced writes to one that was filled with
-  // zeros spare the file system a journal entry.
-  [[nodiscard]] bool extend(bool fill);
+  // Adds segments, or says that there is no room for any. Several share their entries in the file
+  // system's journal, and forced writes to one that was filled with zeros need none.
+  [[nodiscard]] bool extend(bool fill, std::size_t most = 1);
   // Retires the segments that end by `address`, and gives them.
   [[nodiscard]] std::vector<Index> retire(std::uint64_t address);
   // Takes retired segments that nothing needs as spares.

@@ -50,13 +50,14 @@ Progress Cleaner::fold_oldest(std::uint64_t bytes, Output output) {
   auto batch =
       contents_.backlog.take(std::min(bytes / bytes_per_change_ + 1, most_changes_per_fold));
   if (!batch) return Progress::none;
+  bytes_folded_ += bytes;  // At once, or other threads would spend the same credit.
   const auto versions = versions_for(*batch, horizon(batch->changes.back().commit));
   prunes_earned_ += prunes_per_folded_page * versions.size();
   const bool written = build_and_write(versions, output);
   contents_.backlog.hand_back(*batch, written && output.all_placed);
+  bytes_folded_ += output.bytes - bytes;
   if (!written) return output.last_write;
   bytes_per_change_ = (3 * bytes_per_change_ + output.bytes / batch->changes.size()) / 4 + 1;
-  bytes_folded_ += output.bytes;
   return Progress::some;
 }
 

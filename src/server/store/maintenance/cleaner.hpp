@@ -16,6 +16,7 @@ class Cleaner {
   Progress fold(std::uint64_t bytes, Slabs::Index spare = Slabs::reserve);
   // A fold can come to far more than that. This one leaves the rest once the file is overgrown.
   Progress fold_within_bound(std::uint64_t bytes);
+  // With what the folds that are under way set out to write.
   [[nodiscard]] std::uint64_t bytes_folded() const { return bytes_folded_; }
   // Moves the images out of one slab that is largely dead. Where writes are large, so are reads.
   Progress compact(bool eager, std::uint64_t bytes_per_write);

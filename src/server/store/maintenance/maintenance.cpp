@@ -1,4 +1,5 @@
 #include "store/maintenance/maintenance.hpp"
+#include "store/commit/write_throttle.hpp"
 #include "store/state/unarchived_log.hpp"
 
 namespace strake::storage {
@@ -8,6 +9,7 @@ namespace {
 constexpr std::uint64_t quiet_spells_per_peak = 40;
 constexpr std::uint64_t tries_per_quiet_spell = 16;
 constexpr std::uint64_t quiet_spells_per_retry = 16;  // Unless space is short.
+constexpr std::uint64_t growths_per_backlog = 16;
 constexpr auto log_end_period = std::chrono::seconds(1);
 constexpr auto retirement_period = std::chrono::minutes(1);
 
@@ -33,8 +35,11 @@ Maintenance::Maintenance(Disk& disk, const StoreOptions& options, Contents& cont
 
 void Maintenance::share_memory() {
   const std::uint64_t backlog = contents_.backlog.weight();
-  const std::uint64_t spare = tail_memory_.trim(excess(backlog_target_, backlog));
-  contents_.index.balance_memory(backlog + spare, backlog_target_,
+  // The holes that evicted pages leave are no use to the backlog, so it keeps room for its slack.
+  // Most of that fits under the target, which it seldom reaches.
+  const std::uint64_t room = backlog_target_ + slack() / 3;
+  const std::uint64_t spare = tail_memory_.trim(excess(room, backlog));
+  contents_.index.balance_memory(backlog + spare, room,
                                  options_.measure_heap ? options_.measure_heap() : std::nullopt);
 
   // A longer backlog saves page writes until it is about as large as the pages themselves. It also
@@ -44,6 +49,18 @@ void Maintenance::share_memory() {
   backlog_limit_ = std::min(std::clamp(useful, options_.min_tail_bytes, options_.max_tail_bytes),
                             budget.for_backlog_at_most());
   backlog_target_ = std::min(backlog_limit_ / 3 * 2, budget.for_backlog());
+}
+
+void Maintenance::note_disk(DiskState state) {
+  pacer_.note_disk(state.slow);
+  give_way_.note_log(state.stalling);
+}
+
+// It ends where commits would be slowed, or where current pages would have to leave memory.
+std::uint64_t Maintenance::slack() const {
+  const std::uint64_t most = std::min(WriteThrottle::free_until(backlog_limit_),
+                                      backlog_target_ + contents_.index.budget().margin());
+  return excess(most, usual_backlog());
 }
 
 // What the jobs of one step came to.
@@ -67,7 +84,7 @@ bool Maintenance::step() {
   // This reads every slab, so it may meet a slow sector, and must not count as work on space.
   const bool warmed = warming_.take([&] { return cleaner_.warm(); }) == Progress::some;
   const bool eager = space_.wants_room();
-  const bool indexed = !eager && !soon_short() && indexing_trail_.take([&] {
+  const bool indexed = !eager && !soon_short() && !gives_way() && indexing_trail_.take([&] {
     return contents_.trail.index_some();
   }) == Progress::some;
   const bool alone = ++stepping_ == 1;
@@ -101,6 +118,9 @@ void Maintenance::survey() {
       excess(old, options_.old_version_bytes_when_short()) + contents_.index.unswept_bytes(),
       [&] { return others_only_read() && cleaner_.readers().reads_ended() == reads_ended; });
   space_.note_follower(tail_.held_bytes() > log_.forced() % segments_.size());
+  const bool commits_wait = space_.wants_room() ||
+                            contents_.backlog.weight() >= WriteThrottle::free_until(backlog_limit_);
+  give_way_.update(slack(), commits_wait);
   sharing_memory_.take([&] { return share_memory_if_due(); });
 }
 
@@ -144,7 +164,7 @@ bool Maintenance::do_jobs(bool eager) {
     tally.progressed |= contents_.snapshots->expire_backup();
   tally.note(mending_.take([&] { return mend(); }));
   tally.note(mending_.take([&] { return compact_set_aside(cramped); }));
-  if (!eager) tally.note(checkpointing_.take([&] { return draft_checkpoint(); }));
+  if (!eager && !gives_way()) tally.note(checkpointing_.take([&] { return draft_checkpoint(); }));
 
   const auto [progressed, out_of_room] = tally;
   if (!progressed) note_idle_step();
@@ -158,7 +178,8 @@ bool Maintenance::do_jobs(bool eager) {
 
 void Maintenance::resize_files(bool eager, Tally& tally) {
   // Space goes back slowly, since freeing gigabytes at once stalls a disk that discards.
-  const bool giving_back = eager || ++steps_ % options_.steps_per_giving_back == 0;
+  const bool giving_back =
+      eager || (!gives_way() && ++steps_ % options_.steps_per_giving_back == 0);
   tally.note(changing_segments_.take([&] {
     const Progress extended = extend_log();
     return extended != Progress::some && giving_back && remove_spare(eager) ? Progress::some
@@ -176,12 +197,19 @@ Progress Maintenance::reserve_pages() {
   const std::uint64_t lacking = excess(space_.wanted_page_file(backlog_limit_), slabs.usage().file);
   if (lacking == 0) return Progress::none;
   const std::uint64_t free = round_down(disk_.free_bytes(PageFile::folder), slabs.slab_bytes());
-  return free == 0 ? Progress::none : contents_.file.grow(std::min(lacking, free));
+  return free == 0 ? Progress::none
+                   : contents_.file.grow(std::min(std::max(lacking, growth_step()), free));
+}
+
+// Each growth takes a force. So a busy store takes larger steps, and keeps them for a while.
+std::uint64_t Maintenance::growth_step() const {
+  return space_.wants_room() || soon_short() ? 0 : contents_.backlog.growth() / growths_per_backlog;
 }
 
 bool Maintenance::shrink_pages() {
   MutexLock lock(space_.admitting);
-  const auto size = contents_.file.slabs().begin_shrinking(space_.least_page_file(backlog_limit_));
+  const auto size = contents_.file.slabs().begin_shrinking(space_.least_page_file(backlog_limit_) +
+                                                           2 * growth_step());
   lock.unlock();
   if (size) contents_.file.shrink(*size);
   return size.has_value();
@@ -191,8 +219,8 @@ bool Maintenance::shrink_pages() {
 // while the file is overgrown, each waits for the next.
 bool Maintenance::write_pages(bool eager, Tally& tally) {
   const std::uint64_t write = pacer_.write_size();
-  const bool due =
-      pacer_.allows(backlog_target_, {cleaner_.bytes_folded(), contents_.file.bytes_written()});
+  const bool due = pacer_.allows(backlog_target_, cleaner_.bytes_folded(), give_way_.debt());
+  if (!eager && gives_way()) return false;
   const bool overgrown = !eager && contents_.file.slabs().overgrown();
   if (overgrown && checkpointing_.taken()) return false;
   const bool compacted = tally.note(compacting_.take([&] {
@@ -321,7 +349,7 @@ void Maintenance::read_doubtful_sectors() {
     return Progress::none;
   });
   scrubbing_.take([&] {
-    if (!space_.wants_room()) scrub_.step();
+    if (!space_.wants_room() && !gives_way()) scrub_.step();
     return Progress::none;
   });
 }
@@ -357,8 +385,9 @@ Progress Maintenance::extend_log() {
         segments_.writable_end() < segments_.least_round_end() && !space_.state_starved();
     return needs_last && segments_.add_empty() ? Progress::some : Progress::none;
   }
-  const bool worth_filling = pacer_.disk_is_quick() && !space_.log_nearly_full();
-  if (segments_.extend(worth_filling)) return Progress::some;
+  const bool worth_filling = pacer_.disk_is_quick() && !gives_way() && !space_.log_nearly_full();
+  const std::uint64_t ahead = worth_filling || soon_short() ? 0 : space_.wanted_spare() / 4;
+  if (segments_.extend(worth_filling, 1 + ahead / segments_.size())) return Progress::some;
   space_.note_log_lacks_room();
   return Progress::no_room;
 }

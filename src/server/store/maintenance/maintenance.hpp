@@ -3,7 +3,9 @@
 #include <set>
 
 #include "store/commit/log_tail.hpp"
+#include "store/disk_state.hpp"
 #include "store/maintenance/cleaner.hpp"
+#include "store/maintenance/give_way.hpp"
 #include "store/maintenance/holds.hpp"
 #include "store/maintenance/pacer.hpp"
 #include "store/maintenance/scrub.hpp"
@@ -34,11 +36,15 @@ class Maintenance {
   [[nodiscard]] std::uint64_t scrubbed_pages() const { return scrub_.pages_checked(); }
   // Grows the page file towards the room that it should keep.
   Progress reserve_pages();
-  void note_disk(DiskState state) { pacer_.note_disk(state); }
+  void note_disk(DiskState state);
+  // Whether work that can wait should leave the disk to the log.
+  [[nodiscard]] bool gives_way() const { return give_way_.now(); }
   // Commits wait while the backlog weighs more than this.
   [[nodiscard]] std::uint64_t backlog_limit() const { return backlog_limit_; }
-  // The cleaner keeps the backlog below this if it can. The rest of the limit is slack.
-  [[nodiscard]] std::uint64_t backlog_target() const { return backlog_target_; }
+  // Whether the backlog is longer than the cleaner means it to be.
+  [[nodiscard]] bool is_behind() const {
+    return contents_.backlog.weight() >= usual_backlog() + give_way_.debt();
+  }
   // What it leaves alone for the other members of a cluster.
   [[nodiscard]] Holds& holds() { return holds_; }
   // Runs the job while no file of the log is reused or removed, unless one is just now.
@@ -69,12 +75,16 @@ class Maintenance {
   [[nodiscard]] bool others_only_read() const;
   void survey();
   void share_memory();
+  [[nodiscard]] std::uint64_t usual_backlog() const { return backlog_target_ / 16 * 15; }
+  // What the backlog may grow by from there, while work gives way.
+  [[nodiscard]] std::uint64_t slack() const;
   Progress share_memory_if_due();
   void resize_files(bool eager, Tally& tally);
   // Says whether it folded.
   bool write_pages(bool eager, Tally& tally);
   void make_room(Tally& tally);
   Progress with_a_slab(const std::function<Progress()>& job);
+  [[nodiscard]] std::uint64_t growth_step() const;
   bool shrink_pages();
   Progress reserve_state();
   bool find_room_for_state();
@@ -109,6 +119,7 @@ class Maintenance {
   TailMemory& tail_memory_;
   Cleaner cleaner_;
   Pacer pacer_;
+  GiveWay give_way_{contents_.backlog};
   Holds holds_{disk_, segments_, options_.held_log_bytes};
   std::uint64_t cleaned_at_checkpoint_;
   Time log_end_recorded_ = disk_.steady_now();
@@ -129,6 +140,7 @@ class Maintenance {
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<std::uint64_t> stuck_steps_ = 0;
   std::atomic<std::uint64_t> backlog_limit_ = 0;
+  // The cleaner keeps the backlog below this if it can, unless it has had to give way.
   std::atomic<std::uint64_t> backlog_target_ = 0;
   Turn changing_segments_;
   Turn checkpointing_;

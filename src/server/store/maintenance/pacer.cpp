@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "store/disk/frame.hpp"
+
 namespace strake::storage {
 namespace {
 
 // Folding speeds up at this share of the target, and runs flat out from the last mark.
 constexpr double fold_faster = 0.7;
-constexpr double fold_faster_when_saturated = 0.85;
 constexpr double fold_flat_out = 0.95;
 // Between them, the bytes written for each byte of new log rise evenly to this.
 constexpr double most_bytes_per_log_byte = 2;
@@ -19,33 +20,30 @@ constexpr std::uint64_t plans_per_backlog = 256;
 
 }  // namespace
 
-bool Pacer::allows(std::uint64_t backlog_target, Written written) {
-  const bool saturated = disk_ == DiskState::saturated;
-  const double fullness = static_cast<double>(backlog_.weight()) / backlog_target;
-  const double faster = saturated ? fold_faster_when_saturated : fold_faster;
-  const double urgency = (fullness - faster) / (fold_flat_out - faster);
+bool Pacer::allows(std::uint64_t backlog_target, std::uint64_t folded, std::uint64_t debt) {
+  const double fullness = static_cast<double>(excess(backlog_.weight(), debt)) / backlog_target;
+  const double urgency = (fullness - fold_faster) / (fold_flat_out - fold_faster);
 
   const MutexLock lock(mutex_);
   const std::uint64_t weight = backlog_.total_weight();
   if (weight - weight_when_planned_ > backlog_target / plans_per_backlog) {
     weight_when_planned_ = weight;
     planned_rate_ = backlog_.rate_to_stay_under(
-        static_cast<std::uint64_t>(static_cast<double>(backlog_target) * planned_fullness));
+        static_cast<std::uint64_t>(static_cast<double>(backlog_target) * planned_fullness) + debt);
   }
-  const double rate =
-      std::max({urgency * most_bytes_per_log_byte, fullness * early_bytes_per_log_byte,
-                saturated ? 0 : planned_rate_});
+  const double rate = std::max(
+      {urgency * most_bytes_per_log_byte, fullness * early_bytes_per_log_byte, planned_rate_});
   if (weight - weight_before_idle_steps_ >= batch_) quiet_ = false;
-  credit_ += (weight - std::exchange(weight_credited_, weight)) * rate;
-  // Callers may overtake each other.
-  written = {std::max(written.by_folds, debited_.by_folds),
-             std::max(written.in_all, debited_.in_all)};
-  credit_ -= saturated ? written.in_all - debited_.in_all : written.by_folds - debited_.by_folds;
-  debited_ = written;
-  const double most_credit = 4.0 * batch_;
+  // What has become debt earns nothing.
+  const std::uint64_t borrowed = excess(debt, std::exchange(debt_, debt));
+  credit_ += excess(weight - std::exchange(weight_credited_, weight), borrowed) * rate;
+  credit_ -= excess(folded, debited_);
+  debited_ = std::max(debited_, folded);  // Callers may overtake each other.
+  // Spending more at once would use up a capped disk's allowance, and the log would then wait.
+  const double most_credit = 2.0 * batch_;
   credit_ = urgency < 1 ? std::min(credit_, most_credit) : 0;
   // What was folded while quiet, or for want of room, must not hold up the next wave.
-  if (urgency <= 0) credit_ = std::max(credit_, -most_credit);
+  if (urgency <= 0) credit_ = std::max(credit_, -2 * most_credit);
 
   return urgency >= 1 || quiet_ || credit_ >= write_size();
 }

@@ -1,6 +1,6 @@
 #pragma once
 #include "base/mutex.hpp"
-#include "store/disk_state.hpp"
+#include "store/options.hpp"
 #include "store/state/backlog.hpp"
 
 namespace strake::storage {
@@ -15,24 +15,18 @@ namespace strake::storage {
 // busy server or a slow disk has nothing to spare for that wave, so folding starts at once, gently.
 // It also looks ahead to what each part of the backlog will cost, and plans a steady rate that gets
 // through such a wave in time (journal/182).
-//
-// On a saturated disk it speeds up later, and pays for compaction's writes too. That relieves the
-// log at once, and the longer backlog saves writes afterwards.
 class Pacer {
  public:
   Pacer(const StoreOptions& options, const Backlog& backlog)
       : batch_(options.batch_bytes), quiet_steps_(options.quiet_steps), backlog_(backlog) {}
 
-  // The bytes of page images so far.
-  struct Written {
-    std::uint64_t by_folds = 0;
-    std::uint64_t in_all = 0;
-  };
-  // Whether it is time for a fold of write_size().
-  [[nodiscard]] bool allows(std::uint64_t backlog_target, Written written);
+  // Whether it is time for a fold of write_size(), once so many bytes have been folded in all.
+  // `debt` is the part of the backlog that does not count against the target: see GiveWay.
+  [[nodiscard]] bool allows(std::uint64_t backlog_target, std::uint64_t folded,
+                            std::uint64_t debt = 0);
 
-  void note_disk(DiskState state) { disk_ = state; }
-  [[nodiscard]] bool disk_is_quick() const { return disk_ == DiskState::quick; }
+  void note_disk(bool slow) { slow_ = slow; }
+  [[nodiscard]] bool disk_is_quick() const { return !slow_; }
   [[nodiscard]] std::uint64_t write_size() const { return disk_is_quick() ? batch_ / 8 : batch_; }
 
   // A store with hardly any commits clears its backlog, so that it frees space and restarts fast.
@@ -48,11 +42,12 @@ class Pacer {
   std::uint64_t weight_credited_ STRAKE_GUARDED_BY(mutex_) = 0;
   double planned_rate_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::uint64_t weight_when_planned_ STRAKE_GUARDED_BY(mutex_) = 0;
-  Written debited_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t debited_ STRAKE_GUARDED_BY(mutex_) = 0;
+  std::uint64_t debt_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::uint64_t idle_steps_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::uint64_t weight_before_idle_steps_ STRAKE_GUARDED_BY(mutex_) = 0;
   std::atomic<bool> quiet_ = false;
-  std::atomic<DiskState> disk_ = DiskState::quick;
+  std::atomic<bool> slow_ = false;
 };
 
 }  // namespace strake::storage

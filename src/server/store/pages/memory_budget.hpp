@@ -45,6 +45,8 @@ class MemoryBudget {
     const std::uint64_t wanted = std::max(excess(beside_pages(), old_), excess(pages_, shared));
     return std::max(std::clamp(wanted, shared / 8, most_for_backlog()), total_ / 10);
   }
+  // What it may have beyond that, at no cost to current pages that fit.
+  [[nodiscard]] std::uint64_t margin() const { return total_ / 32; }
   // What it may take from the cache while the cleaner cannot keep up.
   [[nodiscard]] std::uint64_t for_backlog_at_most() const {
     return std::max(most_for_backlog(), total_ / 10);
@@ -67,9 +69,7 @@ class MemoryBudget {
 
   // With a margin. The holes that evicted pages leave are no use to the backlog, so a heap that is
   // planned to the brim grows, and must then give memory back, which is slow.
-  [[nodiscard]] std::uint64_t beside_pages() const {
-    return excess(shared(), pages_ + total_ / 32);
-  }
+  [[nodiscard]] std::uint64_t beside_pages() const { return excess(shared(), pages_ + margin()); }
 
   const std::uint64_t total_;
   std::atomic<std::uint64_t> foreign_;  // What the rest of the server has allocated.
