@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "store/pages/joined_reads.hpp"
+#include "store/disk/joined_reads.hpp"
 #include "store/rig.hpp"
 
 namespace strake::test {
@@ -241,24 +241,24 @@ TEST_F(StoreImport, PagesThatLieSideBySideAreReadTogether) {
   EXPECT_LE(reads, rig.store->status().live_bytes / rig.options.slab_bytes + 2);
 }
 
-TEST(JoinedReads, EachImageGetsItsOwnBytesInAnyOrder) {
+TEST(JoinedReads, EachStretchGetsItsOwnBytesInAnyOrder) {
   std::mt19937_64 random(1);
   std::vector<std::byte> file(2 << 20);
   std::ranges::generate(file, [&] { return static_cast<std::byte>(random()); });
   for (int round = 0; round < 200; ++round) {
-    std::vector<storage::Location> locations(1 + random() % 200);
-    for (auto& location : locations) {
-      location = {random() % (1 << 20), 64 + random() % (random() % 50 == 0 ? 600'000 : 9000)};
+    std::vector<storage::Stretch> stretches(1 + random() % 200);
+    for (auto& stretch : stretches) {
+      stretch = {random() % (1 << 20), 64 + random() % (random() % 50 == 0 ? 600'000 : 9000)};
     }
-    const storage::JoinedReads reads(locations);
+    const storage::JoinedReads reads(stretches);
     for (const auto& [offset, into] : reads.joined()) {
       ASSERT_EQ((offset | into.size()) % block_size, 0);
       std::ranges::copy(std::span(file).subspan(offset, into.size()), into.begin());
     }
-    for (std::size_t i = 0; const storage::Location at : locations) {
+    for (std::size_t i = 0; const storage::Stretch at : stretches) {
       ASSERT_TRUE(
-          std::ranges::equal(reads.each()[i++].into.subspan(at.offset() % block_size, at.size()),
-                             std::span(file).subspan(at.offset(), at.size())));
+          std::ranges::equal(reads.each()[i++].into.subspan(at.offset % block_size, at.size),
+                             std::span(file).subspan(at.offset, at.size)));
     }
   }
 }

@@ -1,4 +1,6 @@
 // Snapshots, hot and large pages, and the space that pages take.
+#include <numeric>
+
 #include <gmock/gmock.h>
 
 #include "model/limits.hpp"
@@ -435,6 +437,44 @@ TEST_F(StoreKeptLog, H16ASnapshotKeepsNoLogFromAfterItBegan) {
   rig.idle();
   EXPECT_EQ(rig.store->status().old_version_bytes, 0);
   EXPECT_LT(log_on_disk(), rig.options.max_tail_bytes / 2);
+}
+
+TEST_F(StoreKeptLog, AScanReadsEachCommitOnceAndOpensEachSegmentOnce) {
+  constexpr PageId pages_per_commit = 8;
+  const std::vector value(3000, std::byte{'y'});
+  const auto edit_neighbours = [&](PageId first) {
+    RedoBuilder redo;
+    for (PageId page = first; page < first + pages_per_commit; ++page) {
+      redo.put(object_id(page, 1), Kind::plain, value);
+    }
+    rig.commit({{redo.finish()}});
+  };
+  for (PageId first = 0; first < pages; first += pages_per_commit) edit_neighbours(first);
+  const Snapshot held = rig.store->newest();
+  std::vector<PageId> all(pages);
+  std::iota(all.begin(), all.end(), 0);
+  const std::vector<Page> before = rig.store->read(all, held, /*bulk=*/true);
+  for (int round = 0; round < 8; ++round) {
+    for (PageId first = 0; first < pages; first += pages_per_commit) edit_neighbours(first);
+  }
+  rig.idle();
+
+  std::size_t reads = 0;
+  std::multiset<std::string> opened;
+  rig.disk.before = [&](const SimDisk::Operation& operation) {
+    if (!operation.name.starts_with("log/")) return false;
+    reads += operation.reads.size();
+    if (operation.kind == Call::examine) opened.insert(operation.name);
+    return false;
+  };
+  const std::vector<Page> after = rig.store->read(all, held, /*bulk=*/true);
+  rig.disk.before = nullptr;
+  ASSERT_GT(opened.size(), 1);
+  EXPECT_LE(reads, pages / pages_per_commit + opened.size());
+  for (const std::string& name : opened) ASSERT_EQ(opened.count(name), 1) << name;
+  for (PageId page = 0; page < pages; ++page) {
+    EXPECT_TRUE(std::ranges::equal(after[page].encoded().bytes(), before[page].encoded().bytes()));
+  }
 }
 
 TEST_F(StoreKeptLog, ManySnapshotsCostLittleWriting) {

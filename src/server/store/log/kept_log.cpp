@@ -1,6 +1,7 @@
 #include "store/log/kept_log.hpp"
 
 #include "base/probe.hpp"
+#include "store/disk/joined_reads.hpp"
 
 namespace strake::storage {
 namespace {
@@ -48,21 +49,39 @@ void KeptLog::release(const LogPlace& place) {
   });
 }
 
-std::optional<Buffer> KeptLog::read(const LogPlace& place) const {
+std::vector<Buffer> KeptLog::read(std::span<const LogPlace> places) const {
   probe<"old redo read from the log">();
-  Blocks memory;
-  Buffer redo = Buffer::build(place.size, [&](std::byte* to) {
+  struct Pieces {
+    std::vector<Stretch> stretches;
+    std::vector<std::byte*> targets;
+  };
+  std::map<Segments::Index, Pieces> by_segment;
+  std::vector<std::vector<std::byte>> found;
+  found.reserve(places.size());
+  for (const LogPlace& place : places) {
+    std::byte* to = found.emplace_back(place.size).data();
     for_each_piece(place, [&](Segments::Index segment, std::uint64_t offset, std::uint64_t size) {
-      const std::uint64_t lead = offset % block_size;
-      if (const auto file = segments_.find(segment)) {
-        copy_bytes(memory.read(*file, offset - lead, lead + size).subspan(lead, size), to);
-      } else {
-        std::fill_n(to, size, std::byte{});
-      }
-      to += size;
+      by_segment[segment].stretches.push_back({offset, size});
+      by_segment[segment].targets.push_back(std::exchange(to, to + size));
     });
-  });
-  if (checksum_at(place.address, redo.bytes()) != place.checksum) return std::nullopt;
+  }
+  for (const auto& [segment, pieces] : by_segment) {
+    const auto file = segments_.find(segment);
+    if (!file) continue;
+    const JoinedReads reads(pieces.stretches);
+    file->read(reads.joined());
+    for (std::size_t i = 0; i < pieces.stretches.size(); ++i) {
+      const auto [offset, size] = pieces.stretches[i];
+      copy_bytes(reads.each()[i].into.subspan(offset % block_size, size), pieces.targets[i]);
+    }
+  }
+  std::vector<Buffer> redo;
+  redo.reserve(places.size());
+  for (auto bytes = found.begin(); const LogPlace& place : places) {
+    const std::vector<std::byte> one = std::move(*bytes++);
+    redo.push_back(checksum_at(place.address, one) == place.checksum ? Buffer::copy(one)
+                                                                     : Buffer());
+  }
   return redo;
 }
 

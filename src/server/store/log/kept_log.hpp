@@ -1,6 +1,6 @@
 #pragma once
 #include <map>
-#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/mutex.hpp"
@@ -26,8 +26,9 @@ class KeptLog {
   // `redo` lies at `address`, which no checkpoint has passed yet.
   [[nodiscard]] LogPlace keep(std::uint64_t address, Bytes redo);
   void release(const LogPlace& place);
-  // Nothing if it is not there: it has been released, or is damaged.
-  [[nodiscard]] std::optional<Buffer> read(const LogPlace& place) const;
+  // Empty for a place that is not there: it has been released, or is damaged. One commit's redo
+  // for several pages lies together, and takes one read.
+  [[nodiscard]] std::vector<Buffer> read(std::span<const LogPlace> places) const;
   [[noreturn]] void report_damage(const LogPlace& place) const;
 
   // Takes segments that recovery no longer needs, and gives those that nothing needs any more.

@@ -48,6 +48,7 @@ std::vector<Page> PageBuilder::read(std::span<const PageId> ids, const Snapshot&
   for (const PageId id : ids) recipes.push_back(recipe_in(state, id, bulk ? Use::no : Use::yes));
   Untried untried;
   fetch_starts(recipes, /*for_reader=*/true, Retry::yes, &untried);
+  fetch_changes(recipes);
 
   std::vector<Page> pages;
   pages.reserve(ids.size());
@@ -144,7 +145,8 @@ bool PageBuilder::fetch(Recipe& recipe, bool for_reader, Retry retry, bool& outa
   // What it reads may move, and its place be reused, meanwhile. What stays put is damaged.
   for (int misses_here = 0;;) {
     if (!for_reader && std::ranges::any_of(recipe.changes, &Change::only_in_log)) return false;
-    if (fetch_changes(recipe)) return true;
+    fetch_changes({&recipe, 1});
+    if (recipe.in_memory()) return true;
     auto again = index_.recipe(recipe.id, recipe.commit, Use::no);
     if (!again || again->commit != recipe.commit) return false;
     const bool same = again->source.location == recipe.source.location &&
@@ -186,13 +188,19 @@ bool PageBuilder::fetch_start_again(Recipe& recipe, bool for_reader, Retry retry
   }
 }
 
-bool PageBuilder::fetch_changes(Recipe& recipe) {
-  if (!recipe.start) return false;
-  for (Change& change : recipe.changes) {
-    if (change.only_in_log()) change.redo = log_.read(change.place).value_or(Buffer());
-    if (change.only_in_log()) return false;
+void PageBuilder::fetch_changes(std::span<Recipe> recipes) {
+  std::vector<Change*> changes;
+  std::vector<LogPlace> places;
+  for (Recipe& recipe : recipes) {
+    for (Change& change : recipe.changes) {
+      if (!recipe.start || !change.only_in_log()) continue;
+      changes.push_back(&change);
+      places.push_back(change.place);
+    }
   }
-  return true;
+  if (places.empty()) return;
+  for (auto change = changes.begin(); Buffer & redo : log_.read(places))
+    (*change++)->redo = std::move(redo);
 }
 
 std::optional<Page> PageBuilder::remnant_for(const Recipe& recipe, bool confirmed) {

@@ -83,8 +83,8 @@ class PageBuilder {
   // For one that has just failed. Says whether the disk works.
   [[nodiscard]] bool fetch_start_again(Recipe& recipe, bool for_reader, Retry retry,
                                        Untried* untried);
-  // Says whether the recipe is then all in memory.
-  [[nodiscard]] bool fetch_changes(Recipe& recipe);
+  // Tries, in one batch, to read the old redo of the recipes that have their starts.
+  void fetch_changes(std::span<Recipe> recipes);
   void report_damaged_log(const Recipe& recipe);
   // To stand in for its source. Nothing if that has moved.
   [[nodiscard]] std::optional<Page> remnant_for(const Recipe& recipe, bool confirmed);

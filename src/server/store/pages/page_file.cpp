@@ -7,7 +7,7 @@
 #include <fmt/format.h>
 
 #include "base/probe.hpp"
-#include "store/pages/joined_reads.hpp"
+#include "store/disk/joined_reads.hpp"
 
 namespace strake::storage {
 namespace {
@@ -71,12 +71,12 @@ bool PageFile::lengthen() {
 
 std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> addresses,
                                                 Retry retry, Untried* untried) {
-  std::vector<Location> locations;
+  std::vector<Stretch> stretches;
   std::vector<std::size_t> asked;  // For each of those, its address and its turn.
   std::deque<SlowFailures::Turn> turns;
   for (const auto& [id, commit, location] : addresses) {
     if (turns.emplace_back(slow_failures_, std::pair(location.bits(), commit), retry).granted()) {
-      locations.push_back(location);
+      stretches.push_back({location.offset(), location.size()});
       asked.push_back(turns.size() - 1);
     } else if (untried != nullptr) {
       untried->insert(id);
@@ -85,7 +85,7 @@ std::vector<std::optional<Page>> PageFile::read(std::span<const ImageAddress> ad
   std::vector<std::optional<Page>> pages(addresses.size());
   if (asked.empty()) return pages;
 
-  const JoinedReads reads(locations);
+  const JoinedReads reads(stretches);
   const auto decode = [&](std::size_t i) {
     const auto& [id, commit, location] = addresses[asked[i]];
     const auto frame =
@@ -117,7 +117,8 @@ std::optional<Page> PageFile::read_again(const ImageAddress& address) {
   if (!page && !require_working_disk()) {
     // With nothing to show that the disk works, only what can be read may count as damaged.
     const Location at = address.location;
-    std::ignore = Blocks().read(*file_, round_down(at.offset()), blocks_spanned(at));
+    std::ignore = Blocks().read(*file_, round_down(at.offset()),
+                                Stretch{at.offset(), at.size()}.blocks_spanned());
   }
   return page;
 }
