@@ -54,9 +54,10 @@ class IdleMemory {
     std::array<HugePage, bytes / huge_page> pages{};
   };
 
-  // Calls `each(begin, Units)` for the part of the range that is in each huge page.
+  // Calls `each(begin, Units)` for the part of the range that is in each huge page. The caller
+  // holds any mutex that `each` needs.
   template <class Each>
-  static void for_each_part(Range range, Each each);
+  static void for_each_part(Range range, Each each) STRAKE_UNCHECKED;
   // Null if there is no memory for its record.
   [[nodiscard]] HugePage* page_at(std::byte* begin) STRAKE_REQUIRES(mutex_);
   // Calls `each(HugePage&, begin)` for those that have idle memory, under the mutex.

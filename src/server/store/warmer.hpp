@@ -20,7 +20,7 @@ class Warmer {
   // The bytes are not read, so they may have gone by then.
   void add(Bytes bytes) {
     if (bytes.empty()) return;
-    if (places_.size() == places_.capacity()) start();
+    if (places_.size() == most) start();
     places_.push_back(bytes);
   }
   void start() {
@@ -30,7 +30,9 @@ class Warmer {
   }
 
  private:
-  boost::container::static_vector<Bytes, 64> places_;
+  static constexpr std::size_t most = 64;
+
+  boost::container::static_vector<Bytes, most> places_;
 };
 
 }  // namespace strake
