@@ -30,6 +30,8 @@ constexpr auto bounds = std::to_array<Bound>({
     {"share",   "/view/per_transaction/round_trips",         1.5},
     {"share",   "/edit/per_transaction/round_trips",         5.8},
     {"share",   "/per_transaction/bytes_received",           2'000},
+    {"share, later", "/per_transaction/round_trips",         0.42},
+    {"share, later", "/per_transaction/bytes_received",      2'300},
     {"roam",    "/area_view/per_transaction/round_trips",    2.4},
     {"roam",    "/route_view/per_transaction/round_trips",   2.2},
     {"roam",    "/area_edit/per_transaction/round_trips",    3.9},
@@ -102,19 +104,23 @@ nlohmann::json costs_in_turn(const Workload& workload, Target& target, sim::Sche
 class Counts : public testing::Test {
  public:
   void check_profile(Profile profile, std::uint64_t objects) {
+    check_workload(name_of(profile), objects,
+                   {.profile = profile,
+                    .engineers = crew_size,
+                    .load = 0.004,
+                    .warmup_seconds = 1,
+                    .seconds = 2,
+                    .seed = 1});
+  }
+
+  void check_workload(std::string_view subject, std::uint64_t objects, const Workload& workload) {
     const std::string url = SimulatedSite::url;
-    const Model model = model_of(profile);
+    const Model model = model_of(workload.profile);
     ASSERT_TRUE(model == Model::roam
                     ? load_ship([&] { return connect_to_ship(url); }, Shape(objects), 1)
                     : load_vessel(url, model, Shape(objects), 1));
     const auto target = model == Model::roam ? open_ship(url) : vessel_opener(model)(url);
-    const Workload workload{.profile = profile,
-                            .engineers = crew_size,
-                            .load = 0.004,
-                            .warmup_seconds = 1,
-                            .seconds = 2,
-                            .seed = 1};
-    EXPECT_GT(check(name_of(profile), costs_in_turn(workload, *target, site.world.scheduler())), 0);
+    EXPECT_GT(check(subject, costs_in_turn(workload, *target, site.world.scheduler())), 0);
   }
 
   // Returns how many bounds there were.
@@ -140,6 +146,18 @@ TEST_F(Counts, OfRoam) { check_profile(Profile::roam, 100'000); }
 TEST_F(Counts, OfSpatial) { check_profile(Profile::spatial, 20'000); }
 TEST_F(Counts, OfKeys) { check_profile(Profile::keys, 20'000); }
 TEST_F(Counts, OfTangle) { check_profile(Profile::tangle, 60'000); }
+
+// Each client glances at its teammates' objects, which lie among its own, and must not collect
+// them.
+TEST_F(Counts, OfShareAfterFiveMinutes) {
+  check_workload("share, later", 400'000,
+                 {.profile = Profile::share,
+                  .engineers = 8,
+                  .load = 0.004,
+                  .warmup_seconds = 300,
+                  .seconds = 60,
+                  .seed = 1});
+}
 
 TEST_F(Counts, OfADistantClient) {
   std::ptrdiff_t checked = 0;

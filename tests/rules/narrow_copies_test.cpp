@@ -115,6 +115,19 @@ TEST_F(N18, AnObjectThatIsReadOnceIsKeptOutOfIt) {
   EXPECT_EQ(a.read(p2), "1");
 }
 
+TEST_F(N18, AnObjectThatIsReadTwiceIsKeptOutOfIt) {
+  for (int i = 0; i < 16; ++i) a.read(p);
+  for (int i = 0; i < 2; ++i) ASSERT_EQ(a.read(p2), "0");
+  EXPECT_FALSE(calls_back(p2, "1"));
+  EXPECT_EQ(a.read(p2), "1");
+}
+
+TEST_F(N18, AnObjectThatIsWrittenInPassingIsKeptOutOfIt) {
+  a.increment(p2);
+  EXPECT_FALSE(calls_back(p2, "2"));
+  EXPECT_EQ(a.read(p2), "2");
+}
+
 TEST_F(N18, ANarrowCopyHoldsWhatItsSessionCreates) {
   const ObjectId made =
       a.db.update([&](Transaction& txn) { return txn.create_near(p, bytes_of("0")); });
@@ -134,6 +147,55 @@ TEST_F(N18, ClearingAPageCallsBackObjectsThatItDoesNotName) {
   RedoBuilder redo;
   redo.clear(page);
   EXPECT_THAT(contest(redo.finish(), 1000), testing::ElementsAre(holder.id));
+}
+
+class SheddingObjects : public NarrowStage {
+ protected:
+  // By `a`, whose copy stays narrow. Reads are marked by serial, modulo 256.
+  ObjectId make_neighbour(bool with_the_mark_of_p = false) {
+    return a.db.update([&](Transaction& txn) {
+      for (;;) {
+        const ObjectId made = txn.create_near(p, bytes_of("0"));
+        EXPECT_EQ(page_of(made), page_of(p));
+        if ((serial_of(made) % 256 == serial_of(p) % 256) == with_the_mark_of_p) return made;
+        txn.erase(made);
+      }
+    });
+  }
+
+  // While `b` writes the object ten times, and `a` keeps reading those.
+  std::uint64_t callbacks_for(ObjectId id, const std::vector<ObjectId>& read) {
+    const std::uint64_t before = counter("callbacks");
+    for (int round = 1; round <= 10; ++round) {
+      pass(10s);
+      for (std::size_t i = 0; i < 200; ++i) a.read(read[i % read.size()]);
+      b.write({id}, std::to_string(round));
+    }
+    const std::uint64_t callbacks = counter("callbacks") - before;
+    const std::uint64_t trips = a.db.counters().round_trips;
+    for (int i = 0; i < 200; ++i) a.read(p);
+    EXPECT_LT(a.db.counters().round_trips - trips, 100U) << "its page is not retained";
+    EXPECT_EQ(a.read(id), "10");
+    return callbacks;
+  }
+};
+
+TEST_F(SheddingObjects, ANarrowCopyGivesUpWhatIsNoLongerRead) {
+  EXPECT_EQ(callbacks_for(make_neighbour(), {p}), 2U);
+}
+
+TEST_F(SheddingObjects, AWholeCopyGivesUpWhatIsNoLongerRead) {
+  a.retain({p, p2});
+  EXPECT_LE(callbacks_for(p2, {p}), 2U);
+}
+
+TEST_F(SheddingObjects, WhatIsStillReadStays) {
+  const ObjectId neighbour = make_neighbour();
+  EXPECT_EQ(callbacks_for(neighbour, {p, neighbour}), 10U);
+}
+
+TEST_F(SheddingObjects, ReadsOfAnObjectWithTheSameMarkKeepNothing) {
+  EXPECT_LE(callbacks_for(make_neighbour(true), {p}), 2U);
 }
 
 // `a` has a narrow copy of the index's one leaf.

@@ -79,6 +79,26 @@ bool is_stray(const ObjectSet& objects, const PageCache::Copy& copy) {
   return true;
 }
 
+// Whether the copy knows one of these objects that the program has surely read. A mark that another
+// object shares proves nothing: that one's reads would keep this one cached for ever.
+bool has_read_any(const ObjectSet& objects, const PageCache::Copy& copy) {
+  UsedSerials marks = copy.used;
+  SmallVector<Serial, 32> known;
+  for (std::size_t index = 0; index < copy.image.count(); ++index) {
+    const Serial serial = copy.image.serial(index);
+    if (!objects.contains(serial)) {
+      marks.remove(serial);
+    } else if (copy.has(serial)) {
+      known.push_back(serial);
+    }
+  }
+  return std::ranges::any_of(known, [&](Serial serial) { return marks.may_contain(serial); });
+}
+
+void forget_reads(const ObjectSet& objects, PageCache::Copy& copy) {
+  copy.image.for_each_in(objects, [&](const Object& object) { copy.used.remove(object.serial); });
+}
+
 bool may_narrow(const PageCache::Copy& copy, Time now) {
   return copy.usage.asked_to_narrow < now - between_narrowings && !copy.used.empty() &&
          !copy.used.is_crowded() && now >= copy.usage.busy_until;
@@ -89,13 +109,15 @@ bool is_littered(const PageCache::Copy& copy) {
   return copy.narrow && copy.known.ranges().size() > (2 * copy.image.count()) + 4;
 }
 
-// Says whether the copy had lately lacked all of them already.
+// Says whether the copy had lately lacked all of them twice already.
 bool note_lack(Usage& usage, std::uint64_t objects, Time now) {
   if (usage.lacked_since < now - lack_is_remembered) {
     usage.lacked_since = now;
-    usage.lacked = 0;
+    usage.lacked = usage.lacked_twice = 0;
   }
-  return (objects & ~std::exchange(usage.lacked, usage.lacked | objects)) == 0;
+  const bool often = (objects & ~usage.lacked_twice) == 0;
+  usage.lacked_twice |= objects & std::exchange(usage.lacked, usage.lacked | objects);
+  return often;
 }
 
 Keep ask_to_retain(Usage& usage, Time now) {
@@ -248,7 +270,10 @@ void CachePolicy::narrow_planned(std::span<const protocol::PageRequest> named,
     if (room == 0) return false;
     Copy* copy = cache_.find(page);
     if (copy == nullptr || !copy->usage.to_narrow) return true;
-    if (std::ranges::count(named, page, &protocol::PageRequest::page) > 0) return false;
+    const auto is_whole = [&](const protocol::PageRequest& request) {
+      return request.page == page && !request.part;
+    };
+    if (std::ranges::any_of(named, is_whole)) return false;
     --room;
     copy->usage.to_narrow = false;
     copy->usage.to_retain |= copy->standing == Standing::retained;
@@ -256,6 +281,16 @@ void CachePolicy::narrow_planned(std::span<const protocol::PageRequest> named,
     copy->usage.strays = 0;
     return true;
   });
+}
+
+// Uses of the page would otherwise keep, and refresh, all that the copy has ever taken in.
+bool CachePolicy::sheds(PageId page, const ObjectSet& changed, Copy& copy, Time now) {
+  if (!copy.narrow || !copy.tracked() || has_read_any(changed, copy)) return false;
+  probe<"unread objects shed">();
+  if (copy.known.overlap(changed) && neighbourhoods_.is_settled(page)) last_shed_ = now;
+  cache_.outdate(copy, changed);
+  plan_to_narrow(page, copy.usage, now);
+  return true;
 }
 
 bool CachePolicy::note_strays(const protocol::Change& change, Copy& copy, Time now) {
@@ -283,6 +318,10 @@ bool CachePolicy::is_cured_by_narrowing(const protocol::PageObjects& recall, con
 bool CachePolicy::on_recall(const protocol::PageObjects& recall, Time now) {
   const PageId page = recall.page;
   Copy* copy = cache_.find(page);
+  if (copy != nullptr && sheds(page, recall.objects, *copy, now)) {
+    copy->usage.to_retain = !account_.in_debt();
+    return true;
+  }
   if (copy != nullptr && is_cured_by_narrowing(recall, *copy, now)) {
     neighbourhoods_.take_for_interleaved(page, now);
     count_up(copy->usage.strays, notices_for_narrowing);
@@ -305,8 +344,12 @@ bool CachePolicy::on_recall(const protocol::PageObjects& recall, Time now) {
 
 void CachePolicy::on_change(const protocol::Change& change, Copy& copy, Time now) {
   cache_.newcomers().on_notice(copy.usage);
-  if (note_strays(change, copy, now)) return;
   const bool hit = copy.known.overlap(change.objects).has_value();
+  // A recall has judged its own change. Where redo pays, an unread change costs less than a miss.
+  const bool is_judged = !copy.usage.recalled && !wants_redo_of(change.page);
+  if ((is_judged || !hit) && sheds(change.page, change.objects, copy, now)) return;
+  if (note_strays(change, copy, now)) return;
+  if (copy.usage.recalled || (is_judged && copy.narrow)) forget_reads(change.objects, copy);
   neighbourhoods_.on_change(change, now);
   Usage& usage = copy.usage;
   const unsigned quiet_uses = std::exchange(usage.quiet_uses, 0);
@@ -323,7 +366,6 @@ void CachePolicy::on_change(const protocol::Change& change, Copy& copy, Time now
   redo_accounts_.on_change(change.page, cost_of_redo(change, copy));
   if (hit) usage.changed |= bits_of(change.objects);
   const bool loses = hit && !has_redo;
-  if (loses && copy.narrow) note_lack(usage, bits_of(change.objects), now);
 
   // The pages of large objects are fetched only when they are wanted.
   const bool is_read = hit && redo_accounts_.is_in_credit(change.page);
@@ -370,6 +412,18 @@ void CachePolicy::dismiss_guests(protocol::Key update, CommitNumber horizon) {
   });
 }
 
+// N18: the copy would come to hold what its session writes, unless it is evicted meanwhile.
+void CachePolicy::on_commit(const PageRedo& redo, CommitNumber horizon, Time now) {
+  Copy* copy = cache_.find(redo.page);
+  if (copy == nullptr || copy->usage.lacked_since < now - lack_is_remembered) return;
+  if (!copy->narrow || !copy->tracked()) return;
+  if ((copy->usage.lacked & bits_of(redo.objects)) == 0 || copy->known.overlap(redo.objects))
+    return;
+  probe<"written glance kept out of a narrow copy">();
+  copy->usage.to_retain |= copy->standing == Standing::retained;
+  cache_.release(redo.page, *copy, horizon);
+}
+
 void CachePolicy::untrack(PageId page, Copy& copy, CommitNumber horizon) {
   copy.usage.credit = 0;
   cache_.newcomers().on_departure(page, copy.version, copy.usage);
@@ -396,12 +450,14 @@ void CachePolicy::untrack_idle(CommitNumber horizon) {
   }
 }
 
-// An object that the program reads once, beside some that it has read before, may be another's. Its
-// writer would call the copy back, with all the rest.
+// An object that the program seldom reads, beside some that it often does, may be another's. Its
+// writer would call the copy back, with all the rest. One that was only outdated is held already.
 bool CachePolicy::takes_in(const protocol::PageRequest& request, Copy& copy, Time now) {
   const ObjectSet lacking = request.objects.without(copy.known);
-  return lacking.empty() || neighbourhoods_.is_explored(request.page) ||
-         note_lack(copy.usage, bits_of(lacking), now);
+  if (lacking.empty() || copy.image.count_in(lacking) > 0) return true;
+  // Without retained copies a mistake costs only notices, until it proves to be a common one.
+  if (account_.in_debt() && last_shed_ < now - lack_is_remembered) return true;
+  return neighbourhoods_.is_explored(request.page) || note_lack(copy.usage, bits_of(lacking), now);
 }
 
 Keep CachePolicy::keep_for(const protocol::PageRequest& request, Copy* copy, Time now,
@@ -416,8 +472,7 @@ Keep CachePolicy::keep_for(const protocol::PageRequest& request, Copy* copy, Tim
   if (now < usage.busy_until) return Keep::no;
   // A transaction that comes back for the whole page is at work there.
   const bool may_glance = usage.credit > (in_use ? 1 : 0) && (request.part || !usage.read_more);
-  if (copy->narrow && copy->tracked() && may_glance && !account_.in_debt() &&
-      !takes_in(request, *copy, now)) {
+  if (copy->narrow && copy->tracked() && may_glance && !takes_in(request, *copy, now)) {
     probe<"glance kept out of a narrow copy">();
     return Keep::no;
   }

@@ -16,6 +16,7 @@ namespace strake::client {
 //   changed more often than it is used  untracked, so that writers no longer send notices of it
 //   changed many times for each use     for a while, not tracked even when it is fetched
 //   others write what it does not read  narrow: it holds, and hears of, only what has been read
+//   others write what it read long ago  narrowed again, without those objects
 class CachePolicy {
  public:
   using Copy = PageCache::Copy;
@@ -43,6 +44,8 @@ class CachePolicy {
   void on_newcomer(const protocol::PageReply& reply, Copy* copy, protocol::Key update);
   // The update will read no more, so the copies that were tracked only for its sake can go.
   void dismiss_guests(protocol::Key update, CommitNumber horizon);
+  // The session is about to send this.
+  void on_commit(const PageRedo& redo, CommitNumber horizon, Time now);
   // Once a message has taken effect.
   void untrack_idle(CommitNumber horizon);
 
@@ -59,8 +62,8 @@ class CachePolicy {
   // transaction has been counted among its users already.
   [[nodiscard]] protocol::Keep keep_for(const protocol::PageRequest& request, Copy* copy, Time now,
                                         bool in_use = false);
-  // For when a transaction first fetches, and has only the `named` pages in hand. A copy does not
-  // show what an open transaction has read of it.
+  // For when a transaction first fetches, since a copy does not show what an open one has read of
+  // it. Those that are `named` whole must wait.
   void narrow_planned(std::span<const protocol::PageRequest> named, CommitNumber horizon);
   // Adds to the fetch's upkeep what is to go along with it, with no bases yet.
   void add_requests(protocol::Fetch& fetch, Time now);
@@ -72,6 +75,9 @@ class CachePolicy {
   [[nodiscard]] bool is_to_be_narrow(PageId page, const Copy& copy, Time now) const;
   [[nodiscard]] bool is_cured_by_narrowing(const protocol::PageObjects& recall, const Copy& copy,
                                            Time now) const;
+  // A narrow copy gives up changed objects that have not been read since they last changed. Says
+  // whether it has.
+  bool sheds(PageId page, const ObjectSet& changed, Copy& copy, Time now);
   // Says whether the copy is to be narrowed, so that the notice says nothing more about it.
   bool note_strays(const protocol::Change& change, Copy& copy, Time now);
   void untrack(PageId page, Copy& copy, CommitNumber horizon);
@@ -89,6 +95,7 @@ class CachePolicy {
   std::vector<PageId> to_untrack_;
   std::vector<PageId> to_narrow_;
   std::vector<std::pair<protocol::Key, PageId>> guests_;
+  Time last_shed_ = Time::min();  // Of objects that were taken in beside settled work.
   bool narrows_at_once_ = false;
   std::vector<PageId> to_release_;  // The first pages of neighbourhoods.
   bool to_release_all_ = false;

@@ -182,11 +182,11 @@ bool PageCache::narrow(PageId page, Copy& copy, CommitNumber horizon) {
     return false;
   probe<"copy narrowed">();
   if (copy.tracked()) untrack(page, copy, horizon);
-  unconfirmed_.push_back(page);
   copy.used = {};
   copy.used.add(kept);
   keep_only(copy, kept.within(copy.known));
   copy.narrow = true;
+  if (!copy.known.empty()) unconfirmed_.push_back(page);
   return true;
 }
 

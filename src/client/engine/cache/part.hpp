@@ -17,6 +17,7 @@ class UsedSerials {
       for_each_id(0, serials, [&](ObjectId id) { add(serial_of(id)); });
     }
   }
+  void remove(Serial serial) { bits_[serial % bits_.size()] = false; }
   [[nodiscard]] bool empty() const { return bits_.none(); }
   // Whether it has so many that it says little of which.
   [[nodiscard]] bool is_crowded() const { return 4 * bits_.count() > 3 * bits_.size(); }

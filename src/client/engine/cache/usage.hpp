@@ -31,6 +31,7 @@ struct Usage {
   Time asked_to_narrow = Time::min();
   // A bit for each serial, modulo 64, that a narrow copy has lately lacked, and since when.
   std::uint64_t lacked = 0;
+  std::uint64_t lacked_twice = 0;
   Time lacked_since = Time::min();
   // A bit for each serial, modulo 64, that the copy knew and that has changed since it was wanted.
   std::uint64_t changed = 0;

@@ -31,8 +31,9 @@ bool has_read(const Footprint& footprint, PageId page) {
 protocol::PageRequest FetchPlan::request(protocol::PageObjects wanted,
                                          const PageCache::Copy* copy) {
   const bool lacks = copy == nullptr || !copy->known.contains(wanted.objects);
-  const bool whole = (copy != nullptr && copy->was_whole() && copy->tracked()) ||
-                     (lacks && guesses_.take_whole_page());
+  const bool whole =
+      (copy != nullptr && copy->was_whole() && copy->tracked() && !copy->usage.to_narrow) ||
+      (lacks && guesses_.take_whole_page());
   if (!whole && in_part_.size() < most_in_part) in_part_.push_back(wanted.page);
   protocol::PageRequest request{wanted.page, std::move(wanted.objects), !whole};
   // N11: an update could not read the rest of a page that is not tracked.

@@ -222,7 +222,10 @@ ClientMessage Session::ask(Request request, std::shared_ptr<Call> call, Footprin
                            Time now) {
   if (auto* fetch = std::get_if<Fetch>(&request)) prepare(*fetch, *asker, *call, now);
   for (const Redo& part : call->parts) {
-    for (const PageRedo& redo : part.pages()) ++committing_[redo.page];
+    for (const PageRedo& redo : part.pages()) {
+      ++committing_[redo.page];
+      cache_policy_.on_commit(redo, horizon_, now);
+    }
     cache_.advance_generation();
   }
   if (!call->parts.empty()) ++commits_;
