@@ -108,7 +108,6 @@ class OnACappedDisk : public testing::Test {
   bool log_grows = false;  // Then each force takes an entry in the file system's journal.
   std::uint64_t longest_backlog = 0;
 
- private:
   struct Cleaner {
     CappedDisk::Job job;
     std::optional<Backlog::Batch> batch;
