@@ -1,18 +1,17 @@
-# VK12: `history` blames a drop for ids that were gone, or never existed (open)
+# VK12: `history` blamed a drop for ids that were gone, or never existed
 
 **Found by** the trail's own design, and shown again by an independent test by a model.
 
-**How it shows.** The history of an object that was erased last year names whoever dropped its file today.
+**How it showed.** The history of an object that was erased last year named whoever dropped its file today.
 
-**Cause.** The log has one *clear* for each emptied page, and leaves out the erases that follow it, so that a drop fits on a full disk. The trail is derived from the log.
+**Cause.** The log has one *clear* for each emptied page, and left out the erases that follow it, so that a drop fits on a full disk. The trail is derived from the log.
 
-**Why it is open.** These were weighed on paper, and none was built.
+**Fix.** The server logs the runs of erased serials as the clear's bytes, which every earlier reader of redo ignores. The trail keeps them, and `history` goes by them. `commits` still gives only the emptied files.
+Libraries of 0.5.0 already send those erases. [Entry 300](../300-format-7.md) has the other ways.
 
-| Way | What stands in it |
-|---|---|
-| Log the first and last erase of each run, which format 6 allows | A standby or a reader of 0.5.0 takes the erases that follow a clear for all that it erased |
-| Read the page as the entry is made | Making an entry must not wait for the disk, and a replay no longer has the page |
-| Judge by the object's earlier entries | The trail does not tell an erase from a write, and may begin after both |
-| Put the runs in the commit's note | This would work, but the log, the archive and the trail's files then need a new format |
+**Test.** `KeptTrail.ADropIsInTheHistoryOnlyOfWhatItErased` fails without it. It also checks a restart, the archive and a backup.
 
-**Test.** `tests/known/VK12_history_blames_a_drop.py`, which is expected to fail.
+**Cost.** About 3 bytes of log and 3 of trail for each emptied page, beside the log's 16.
+
+**What stays.** A damaged page, and a drop that 0.5.0 logged, have no such runs. The server takes the client's word for them, as it does for watchers, so a modified client with the right to drop a file could keep an id's history
+from naming it. `commits` still names that account and the file.

@@ -10,4 +10,4 @@
 
 **Test.** `Python.test_trail_recipes`: `test_a_mirror_drops_what_it_read_of_a_restore_that_was_given_up`.
 
-**Cost.** Such a `next` no longer equals the last entry's position. One case is left: a mirror whose very last view, before it stops, is its only contact with the restored history. Only a mark that `adopt --current` left in the log could tell it, and format 6 has none. It is the known issue WE8.
+**Cost.** Such a `next` no longer equals the last entry's position. One case is left: a mirror whose very last view, before it stops, is its only contact with the restored history. Only a mark that `adopt --current` left in the log could tell it, and format 6 has none. [WE8](WE8-a-mirror-met-a-restore-only-in-a-view.md) added one.

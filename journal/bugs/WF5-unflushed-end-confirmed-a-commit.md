@@ -14,4 +14,4 @@ And the limit on kept log took no account of the archive being required.
 
 **Cost.** After a start with an archive that cannot be written, `outcome` waits even for old transactions, until the archive works or is skipped.
 
-**Left.** A log's disk that is short of room still lets the log go. The gap is reported, and a restore across it fails.
+A full log disk had the same effect: see [WF6](WF6-a-full-log-disk-confirmed-an-unarchived-commit.md).

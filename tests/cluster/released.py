@@ -36,3 +36,7 @@ def test_a_killed_cluster_of_format_4_serves_again():
 
 def test_a_killed_cluster_of_format_5_serves_again():
     expect_to_serve_again("format-5-cluster.tar.xz")
+
+
+def test_a_killed_cluster_of_format_6_serves_again():
+    expect_to_serve_again("format-6-cluster.tar.xz")

@@ -39,7 +39,7 @@ class Migration : public testing::Test {
   // As `strake adopt --current` does, which leaves the format as it is.
   void mark_as_original() {
     Store::adopt(old, std::nullopt);
-    ASSERT_LT(storage::format_of(old), 6);
+    ASSERT_LT(storage::format_of(old), 7);
   }
 
   static void open_and_import(SimDisk& disk, std::uint64_t epoch) {
@@ -87,7 +87,7 @@ TEST_P(EachStep, APowerCutLosesNothingAndNeedsNoOperator) {
     const Store store(*disk, {}, 3);
     ASSERT_EQ(store.newest().commit(), newest) << step;
     EXPECT_TRUE(store.accounts().value().by_name.contains(fixture >= "format-4" ? "admin" : "ann"));
-    EXPECT_EQ(storage::format_of(*disk), 6);
+    EXPECT_EQ(storage::format_of(*disk), 7);
     EXPECT_TRUE(storage::read_root(*disk).parts_marked);
   }
   EXPECT_GT(step, 20);
@@ -95,16 +95,16 @@ TEST_P(EachStep, APowerCutLosesNothingAndNeedsNoOperator) {
 
 INSTANTIATE_TEST_SUITE_P(Migration, EachStep,
                          testing::Combine(testing::Values("format-1", "format-3", "format-4",
-                                                          "format-5"),
+                                                          "format-5", "format-6"),
                                           testing::Values(-1, 0, 1)));
 
 TEST_F(Migration, NC3Format4IsLeftBehindEvenOnAFullDisk) {
   load("format-4");
   old.set_capacity(old.used_bytes());
   EXPECT_EQ(Store(old, {}, 1).newest().commit(), newest);
-  EXPECT_EQ(storage::format_of(old), 6);
+  EXPECT_EQ(storage::format_of(old), 7);
   old.contents(storage::root_name)[30] ^= std::byte{1};  // The second copy says so too.
-  EXPECT_EQ(storage::format_of(old), 6);
+  EXPECT_EQ(storage::format_of(old), 7);
 }
 
 TEST_F(Migration, AnOldCopyWrittenOverTheMigratedFolderIsNoticed) {

@@ -17,6 +17,12 @@ class Compatibility : public testing::TestWithParam<std::string> {
     fs::remove_all(server.folder());
   }
 
+  // From format 6 the database remembers its archive, which has moved with it.
+  void take_database() {
+    fs::rename(copy.path() / "database", server.folder());
+    if (GetParam() >= "format-6") server.set_flags({"--archive", copy.path() / "archive"});
+  }
+
   // With a URL that was handed out when the fixture was made.
   [[nodiscard]] std::string url_of(const std::string& which = "url") const {
     std::string url = expected.at(which);
@@ -85,7 +91,7 @@ class Compatibility : public testing::TestWithParam<std::string> {
 };
 
 TEST_P(Compatibility, AKilledServersDatabaseOpensWhole) {
-  fs::rename(copy.path() / "database", server.folder());
+  take_database();
   EXPECT_THAT(run_strake({"verify", server.folder()}), succeeds());
   if (GetParam() != "format-1") {
     ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
@@ -100,7 +106,7 @@ TEST_P(Compatibility, AKilledServersDatabaseOpensWhole) {
 }
 
 TEST_P(Compatibility, TheFirstGrantFindsTheOwnersOfItsChunksAndTrees) {
-  fs::rename(copy.path() / "database", server.folder());
+  take_database();
   ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
   server.start();
   Database sub = Database::connect(server.add_user("sub", "limited"));
@@ -115,8 +121,12 @@ TEST_P(Compatibility, TheFirstGrantFindsTheOwnersOfItsChunksAndTrees) {
   const Revision upgraded = editor.create_revision("upgraded");
   editor.update([](Transaction& tx) { tx.erase(tx.lookup("old of 5000").value()); });
 
-  EXPECT_THAT(run_at(url_of(), {"ls"}), prints(HasSubstr("--survey")));
-  EXPECT_THAT(grant({"write", "old"}), HasSubstr("the first grant reads all of it"));
+  const bool lacks_owners = GetParam() < "format-6";
+  if (lacks_owners) {
+    EXPECT_THAT(run_at(url_of(), {"ls"}), prints(HasSubstr("--survey")));
+  }
+  EXPECT_EQ(grant({"write", "old"}).find("the first grant reads all of it") != std::string::npos,
+            lacks_owners);
   EXPECT_THAT(run_at(url_of(), {"ls", "--survey"}), prints(testing::Not(HasSubstr("--survey"))));
   server.restart();
   EXPECT_THAT(grant({"write", "--index", "old"}), testing::Not(HasSubstr("the first grant")));
@@ -147,7 +157,7 @@ TEST_P(Compatibility, TheFirstGrantFindsTheOwnersOfItsChunksAndTrees) {
 }
 
 TEST_P(Compatibility, ARevisionKeepsThePagesThatTheOlderReleaseWrote) {
-  fs::rename(copy.path() / "database", server.folder());
+  take_database();
   ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
   server.start();
   const Contents wanted = expected.at("database").at("contents");
@@ -176,7 +186,8 @@ TEST_P(Compatibility, ABackupRestoresWhole) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, Compatibility,
-                         testing::Values("format-1", "format-3", "format-4", "format-5"));
+                         testing::Values("format-1", "format-3", "format-4", "format-5",
+                                         "format-6"));
 
 // The archives of earlier formats have fixtures of their own.
 using ArchiveCompatibility = Compatibility;
@@ -195,7 +206,7 @@ TEST_P(ArchiveCompatibility, CarriesTheBackupToTheLastCommit) {
 
 TEST_P(ArchiveCompatibility, CarriesTheBackupAcrossTheUpgrade) {
   const fs::path archive = copy.path() / "archive";
-  fs::rename(copy.path() / "database", server.folder());
+  take_database();
   ASSERT_THAT(run_strake({"adopt", server.folder(), "--current"}), succeeds());
   server.set_flags({"--archive", archive});
   server.start();
@@ -222,7 +233,8 @@ TEST_P(ArchiveCompatibility, CarriesTheBackupAcrossTheUpgrade) {
   expect_contents(contents(), wanted);
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, ArchiveCompatibility, testing::Values("format-4", "format-5"));
+INSTANTIATE_TEST_SUITE_P(Formats, ArchiveCompatibility,
+                         testing::Values("format-4", "format-5", "format-6"));
 
 }  // namespace
 }  // namespace strake::test

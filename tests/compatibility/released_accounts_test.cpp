@@ -88,7 +88,9 @@ TEST_F(ReleasedAccounts, KeepLaterRevocationsAndKeys) {
             "strake: these later changes are kept: last-leaver was revoked, offline-leaver was "
             "revoked, online-leaver was revoked, the keys were replaced\n"
             "strake: these later changes are undone: offline-joiner was added, online-joiner was "
-            "added\n");
+            "added\n"
+            "strake: the backup does not record whether its accounts changed after that commit, so "
+            "check `strake user list` and `strake grants`\n");
   EXPECT_EQ(accounts_in(target), "admin second-leaver stayer");
   serve(target);
   EXPECT_THAT(run_at(url("rekeyed-admin"), {"get", "first"}), prints("first"));

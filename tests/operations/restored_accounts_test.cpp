@@ -43,11 +43,26 @@ TEST_F(RestoredAccounts, AreThoseOfTheCommitWithoutTheChangesBeforeTheNext) {
   EXPECT_THAT(run_at(joiner, {"status"}), succeeds());
 }
 
-TEST_F(RestoredAccounts, AreNamedIfTheBackupHasThemAndItsCommitDoesNot) {
+TEST_F(RestoredAccounts, AreThoseOfTheBackupsOwnCommitThoughItHasLaterChanges) {
+  add_account("leaver");
+  std::ignore = server.add_user("sub", "limited");
   const CommitNumber wanted = write("wanted");
   add_account("intruder");
+  revoke_account("leaver");
+  ASSERT_THAT(ask({"grant", "sub", "write", "parts"}), succeeds());
   back_up_again();
-  EXPECT_THAT(restore_to(wanted), warns("the backup has them: the account intruder is added\n"));
+  const Ran ran = restore_to(wanted);
+  EXPECT_THAT(ran, warns("these later changes are kept: leaver was revoked\n"));
+  EXPECT_THAT(ran, warns("undone: intruder was added, sub was granted write on file"));
+  EXPECT_EQ(accounts_in(target), "admin sub");
+  EXPECT_EQ(Folder(target).accounts().grants, Grants());
+
+  fs::remove_all(target);
+  EXPECT_EQ(run_strake({"restore", backup, target, "--until", std::to_string(wanted)}).err,
+            ran.err);
+  EXPECT_EQ(accounts_in(target), "admin sub");
+  EXPECT_THAT(restore(), is_silent());
+  EXPECT_EQ(accounts_in(target), "admin intruder sub");
 }
 
 TEST_F(RestoredAccounts, LackOneThatWasAddedAfterTheTime) {

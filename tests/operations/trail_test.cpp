@@ -51,10 +51,11 @@ class KeptTrail : public Operations {
     }
     return labels;
   }
-  [[nodiscard]] Database connect_anew() const {
+  [[nodiscard]] std::string url_anew() const {
     const std::string line = run_strake({"url", server.folder()}).out;
-    return Database::connect(line.substr(0, line.find('\n')));
+    return line.substr(0, line.find('\n'));
   }
+  [[nodiscard]] Database connect_anew() const { return Database::connect(url_anew()); }
 };
 
 TEST_F(KeptTrail, AnEntryHasItsAuthorTimeObjectsAndIndexes) {
@@ -98,6 +99,28 @@ TEST_F(KeptTrail, ListsDropsButNoReturnAsOne) {
   const TrailEntry back = entry_of([&](Transaction& tx) { tx.revert("parts", before); });
   EXPECT_THAT(back.dropped_files, IsEmpty());
   EXPECT_THAT(back.objects, testing::Contains(parts[3]));
+}
+
+TEST_F(KeptTrail, ADropIsInTheHistoryOnlyOfWhatItErased) {
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  db.update([&](Transaction& tx) { tx.erase(parts[0]); }, {.label = "erase"});
+  db.update([](Transaction& tx) { tx.drop_file("parts"); }, {.label = "drop"});
+  const ObjectId unused = object_id(page_of(parts[0]), 1'000'000);
+  const auto expect_exact = [&](Database database) {
+    EXPECT_EQ(database.history(parts[0]).entries.at(0).label, "erase");
+    EXPECT_EQ(database.history(parts[1]).entries.at(0).label, "drop");
+    EXPECT_THAT(database.history(unused).entries, IsEmpty());
+  };
+  expect_exact(connect_anew());
+  EXPECT_THAT(all_after(db).back().objects, IsEmpty());
+  server.restart();
+  expect_exact(connect_anew());
+  replace_database({"restore", backup, "--archive", archive});
+  expect_exact(connect_anew());
+  const fs::path second = backup.string() + "-2";
+  ASSERT_THAT(run_at(url_anew(), {"backup", second}), succeeds());
+  replace_database({"restore", second, "--archive", archive});
+  expect_exact(connect_anew());
 }
 
 TEST_F(KeptTrail, TellsOnlyAdministratorsOfAccountsAndGrants) {

@@ -131,6 +131,27 @@ class TrailRecipesTest(ServerTest):
         wait_until(mirror.step)
         self.assertEqual(mirror.objects, {self.bolt: b"real"})
 
+    def test_so_do_followers_that_met_such_a_restore_only_in_a_view(self):
+        followers = [kind(self.server.url, self.file) for kind in (Mirror, Screen)]
+        for _ in range(2):  # The second time, there has been no commit since the first.
+            for follower in followers:
+                wait_until(follower.step)
+            original = self.restore_for_a_while()
+            for follower in followers:
+                follower.refresh(self.db, [self.bolt])
+            self.go_back_to(original)
+            shutil.rmtree(self.home / "backup")
+            for follower in followers:
+                wait_until(follower.step)
+                self.assertEqual(follower.objects, {self.bolt: b"bolt"}, type(follower))
+            self.assertEqual(self.db.commits(self.db.position()).entries, [])
+
+    def test_a_folder_that_is_only_moved_stops_no_mirror(self):
+        position = self.db.position()
+        self.server.kill()
+        self.go_back_to(Path(shutil.copytree(self.server.folder, self.home / "copy")))
+        self.assertEqual(self.db.commits(position).entries, [])
+
     @contextlib.contextmanager
     def exporter(self):
         command = [*DIES_WITH_US, sys.executable, EXPORTER, self.home / "trail.db"]
@@ -197,6 +218,24 @@ class TrailRecipesTest(ServerTest):
         self.assertRaises(strake.TrailGap, self.db.commits, kept)
         self.assertEqual(self.export("select count(*) from undone"), [(0,)])
         self.assertEqual(self.export("select position from gaps"), [(kept,)])
+
+    def test_so_it_is_for_one_that_an_adoption_ended_even_after_a_restore(self):
+        self.edit("a")
+        kept = self.db.position()
+        history, commit = kept.split("-")[:2]
+        self.server.kill()
+        run(BIN / "strake", "adopt", self.server.folder, "--new-history")
+        self.server.flags = ("--trail-days", "0")
+        self.server.start()
+        self.db = self.connect()
+        for name in "first", "second":
+            self.edit(name)
+            wait_until(lambda: not any((self.server.folder / "pages").glob("trail-*")))
+            self.assertRaises(strake.TrailGap, self.db.commits, kept)
+            with self.assertRaises(strake.HistoryDiscarded):
+                self.db.commits(f"{history}-{int(commit) + 1}")
+            self.back_up(name)
+            self.restore(name)
 
     def test_the_exporter_ends_if_the_server_goes_back_to_a_history_that_it_had_left(self):
         self.edit("a")

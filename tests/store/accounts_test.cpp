@@ -86,6 +86,22 @@ class Register {
   std::size_t confirmed_ = 0;
 };
 
+TEST(StoredAccounts, OfTheNewestCommitAreKeptApartFromLaterChanges) {
+  Register site(5);
+  for (int round = 0; round < 100; ++round) {
+    site.churn(static_cast<int>(site.rig.draw(4)));
+    site.rig.churn(1);
+    const Accounts wanted = site.rig.store->accounts().value();
+    for (auto steps = site.rig.draw(8); steps > 0; --steps) {
+      ASSERT_EQ(site.add(fmt::format("late{}-{}", round, steps)), Admission::granted);
+      if (site.rig.draw(2) == 0) site.rig.idle();
+      if (site.rig.draw(2) == 0) std::ignore = site.rig.store->checkpoint();
+      if (site.rig.draw(3) == 0) site.restart();
+      ASSERT_EQ(site.rig.store->accounts_of_commit(site.rig.store->newest()), wanted) << round;
+    }
+  }
+}
+
 TEST(StoredAccounts, SurviveAPowerCutAtEveryOperation) {
   int n = 0;
   for (bool cut = true; cut && !HasFailure(); ++n) {

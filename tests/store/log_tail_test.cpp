@@ -87,6 +87,44 @@ TEST(LogTail, KeepsLogPastItsLimitForAFollowerThatIsRequired) {
   }
 }
 
+TEST(LogTail, AFullDiskRefusesCommitsRatherThanCostARequiredFollowerItsLog) {
+  Rig rig(1, keeping(1 << 30));
+  rig.store->tail().require_follower(true);
+  rig.disk.set_capacity(2 << 20);
+  const auto rewrite = Rig::put(object_id(1, 1), std::string(4000, 'x'));
+  for (int refusals = 0, tries = 0; refusals < 20; ++tries) {
+    ASSERT_LT(tries, 5000);
+    refusals += rig.try_append(rewrite) == Admission::disk_full ? 1 : 0;
+    rig.flush_all();
+    rig.store->maintain();
+    rig.disk.set_now(rig.disk.now() + std::chrono::milliseconds(100));
+  }
+  Follower follower;
+  while (follower.follow(*rig.store)) {
+  }
+  EXPECT_EQ(follower.gaps, 0);
+  EXPECT_EQ(follower.through, rig.acknowledged());
+  follower.follow(*rig.store);
+  rig.idle();
+  EXPECT_EQ(rig.commit(rewrite), Admission::granted);
+}
+
+TEST(LogTail, AStartThatMustFoldLetsNoLogGoBeforeItKnowsWhetherThatIsRequired) {
+  StoreOptions roomy = keeping(16 << 10);
+  roomy.memory_bytes = 64 << 20;
+  roomy.min_tail_bytes = roomy.max_tail_bytes = 16 << 20;
+  Rig rig(1, roomy);
+  rig.store->tail().require_follower(true);
+  for (int i = 0; i < 200; ++i) rig.commit(rig.random_transaction());
+  rig.options = keeping(16 << 10);
+  rig.restart();
+  Follower follower;
+  while (follower.follow(*rig.store)) {
+  }
+  EXPECT_EQ(follower.gaps, 0);
+  EXPECT_EQ(follower.through, rig.acknowledged());
+}
+
 class FedFollower : public testing::Test {
  protected:
   using Kind = SimDisk::Operation::Kind;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "store/rig.hpp"
+#include "store/shared_disks.hpp"
 #include "store/trail/search.hpp"
 
 namespace strake::test {
@@ -51,6 +52,9 @@ class TrailRig {
 
   // It erases, so that a full disk lets it in. A few of its entries take several blocks.
   void commit(bool noted = true) {
+    if (!try_commit(noted)) throw std::logic_error("a commit is refused");
+  }
+  bool try_commit(bool noted = true) {
     std::set<ObjectId> objects;
     for (auto count = draw(60) == 0 ? 3000 : draw(30); count > 0; --count)
       objects.insert(any_object());
@@ -59,15 +63,20 @@ class TrailRig {
     const Redo redo = builder.finish();
     const Made next{made.size() + 1, std::string(draw(200), 'x'), {objects.begin(), objects.end()}};
     const Buffer note = noted ? encode(trail::Note{"ann", next.label}) : Buffer();
-    for (int tries = 0;
-         store->admit({&redo, 1}, {.note_bytes = note.size()}) != Admission::granted;) {
-      if (++tries == 100'000) throw std::logic_error("a commit is never admitted");
-      store->maintain();
-    }
+    const Admission admission = admit(redo, note.size());
+    if (admission != Admission::granted) return false;
     made.push_back(next);
     store->append_commit({store->history(), epoch_, 1, next.commit}, next.commit, redo, note);
     store->flush().value().state.make_current();
     if (maintains) store->maintain();
+    return true;
+  }
+  [[nodiscard]] Admission admit(const Redo& redo, std::size_t note_bytes) const {
+    for (int tries = 0; tries < 100'000; ++tries, store->maintain()) {
+      const Admission admission = store->admit({&redo, 1}, {.note_bytes = note_bytes});
+      if (admission != Admission::later) return admission;
+    }
+    throw std::logic_error("a commit waits for ever");
   }
   void churn(int commits) {
     for (int i = 0; i < commits; ++i) commit();
@@ -428,24 +437,40 @@ TEST(StoredTrail, StopsNoCommitOnAFullDiskAndCatchesUpAfterwards) {
     rig.disk.set_now(rig.disk.now() + std::chrono::minutes(1));
     rig.settle();
     rig.restart();
-    EXPECT_EQ(rig.verify() > 0, restarts);
+    EXPECT_EQ(rig.verify(), 0);
   }
 }
 
-TEST(StoredTrail, KeepsLittleInMemoryWhileTheDiskIsFull) {
+// Its erases free nothing, so the room that the store can give the trail runs out at last.
+TEST(StoredTrail, RefusesCommitsRatherThanLoseEntriesOrFillMemory) {
   TrailOptions bounded = StoreOptions::tiny().trail;
   bounded.most_unsaved_bytes = 32 << 10;
-  TrailRig rig(13, bounded);
-  rig.churn(50);
-  rig.settle();
-  rig.disk.set_capacity(rig.disk.used_bytes("pages"), "pages");
-  rig.churn(600);
-  rig.disk.set_capacity(std::uint64_t{1} << 30, "pages");
-  rig.churn(50);
-  const std::size_t missing = rig.verify();
-  EXPECT_THAT(missing, testing::AllOf(testing::Gt(0), testing::Le(600)));
-  rig.restart();
-  EXPECT_LE(rig.verify(), missing);
+  for (const auto& layout : {SharedDisks::one, SharedDisks::log_apart, SharedDisks::three}) {
+    TrailRig rig(13, bounded);
+    rig.churn(50);
+    rig.settle();
+    SharedDisks disks(rig.disk, layout);
+    disks.leave_free("pages", 0);
+    const std::uint64_t pages = rig.disk.open("pages/images")->size();
+    while (rig.try_commit()) {
+      ASSERT_LT(rig.made.size(), 5000);
+      if (rig.made.size() % 200 == 0) rig.restart();
+    }
+    EXPECT_GT(pages, rig.options.slab_bytes);
+    EXPECT_EQ(rig.disk.open("pages/images")->size(), rig.options.slab_bytes)
+        << "it gives way first";
+    EXPECT_TRUE(rig.store->status().disk_full);
+    std::size_t unsaved = 0;
+    for (const auto& volume : rig.store->trail().shelf().volumes) unsaved += volume.unsaved.size();
+    EXPECT_LE(unsaved * block_size, 2 * bounded.most_unsaved_bytes);
+    rig.restart();
+    EXPECT_EQ(rig.verify(), 0);
+    disks.free_all();
+    rig.settle();
+    rig.churn(50);
+    rig.restart();
+    EXPECT_EQ(rig.verify(), 0);
+  }
 }
 
 TEST(StoredTrail, RefusesAPositionThatItNeverHad) {
@@ -485,9 +510,33 @@ TEST(StoredTrail, AnAdoptionOnAFullDiskMovesNoPosition) {
   rig.restart();
   rig.disk.set_capacity(std::uint64_t{1} << 30, "pages");
   rig.churn(2);
-  std::ignore = rig.verify();  // It may have a gap.
+  EXPECT_EQ(rig.verify(), 0);
   EXPECT_EQ(rig.after({7, 20}, 5).next, (TrailPosition{8, 20}));
   EXPECT_EQ(rig.after({8, 20}, 5).entries.size(), 2);
+}
+
+TEST(StoredTrail, AdoptionsInARowOnAFullDiskLoseNothing) {
+  TrailRig rig(20);
+  rig.maintains = false;
+  for (const std::uint64_t history : {8, 9, 10}) {
+    rig.churn(3);
+    rig.store.reset();
+    rig.disk.set_capacity(std::uint64_t{1} << 30, "pages");
+    Store::adopt(rig.disk, history);
+    rig.disk.set_capacity(rig.disk.used_bytes("pages"), "pages");
+    rig.open();
+    rig.restart();
+  }
+  rig.churn(3);
+  rig.disk.set_capacity(std::uint64_t{1} << 30, "pages");
+  rig.settle();
+  rig.restart();
+  EXPECT_EQ(rig.verify(), 0);
+  for (CommitNumber commit = 0; commit < 12; ++commit) {
+    const std::uint64_t history = 7 + commit / 3;
+    EXPECT_EQ(rig.after({history, commit}, 1).entries.at(0).position,
+              (TrailPosition{history, commit + 1}));
+  }
 }
 
 TEST(StoredTrail, AnAdoptionMovesNoPositionWhereverItsFirstStartIsCut) {

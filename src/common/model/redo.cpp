@@ -28,7 +28,30 @@ void note_adds(const RedoRecord& record, PageRedo& section) {
   section.adds = true;
 }
 
+struct ErasedSerials {
+  static constexpr bool compact = true;
+  ObjectSet serials;
+};
+
+bool names_what_it_empties(const PageRedo& page) { return page.empties && !page.blind; }
+
+// They always take less than the erases, but no record may be larger than an object.
+Buffer runs_for_log(const PageRedo& page) {
+  Buffer runs = encode(ErasedSerials{page.objects});
+  return runs.size() <= limits::stored_object ? runs : Buffer();
+}
+
 }  // namespace
+
+std::optional<ObjectSet> PageRedo::emptied_of() const try {
+  if (!empties) return std::nullopt;
+  if (!blind) return objects;
+  Bytes rest = records;
+  const Bytes runs = RedoRecord::take(rest).object.bytes;
+  return runs.empty() ? std::nullopt : std::optional(decode<ErasedSerials>(runs).serials);
+} catch (const Malformed&) {
+  return std::nullopt;
+}
 
 PageRedo PageRedo::parse(PageId page, Bytes records) {
   PageRedo section{.page = page, .records = records};
@@ -156,7 +179,10 @@ Redo Redo::parse(Buffer bytes) {
     if (!pages.empty() && section.page <= pages.back().page) {
       throw Malformed("redo pages are out of order");
     }
-    if (section.empties) redo.needless_bytes_ += section.records.size() - RedoRecord::header_size;
+    if (names_what_it_empties(section)) {
+      redo.needless_bytes_ +=
+          section.records.size() - RedoRecord::header_size - runs_for_log(section).size();
+    }
     pages.push_back(std::move(section));
   }
   redo.bytes_ = std::move(bytes);
@@ -169,8 +195,8 @@ Redo Redo::for_log() const {
   RedoBuilder builder;
   builder.reserve(size_for_log());
   for (const PageRedo& page : pages()) {
-    if (page.empties) {
-      builder.clear(page.page);
+    if (names_what_it_empties(page)) {
+      builder.clear(page.page, runs_for_log(page).bytes());
     } else {
       builder.copy(page);
     }
@@ -200,8 +226,9 @@ void RedoBuilder::erase(ObjectId id) {
   add(id, std::array{serial_of(id), describe(Operation::erase, {}, 0)}, {});
 }
 
-void RedoBuilder::clear(PageId page) {
-  add(object_id(page, 0), std::array{Serial{0}, describe(Operation::clear, {}, 0)}, {});
+void RedoBuilder::clear(PageId page, Bytes erased) {
+  add(object_id(page, 0), std::array{Serial{0}, describe(Operation::clear, {}, erased.size())},
+      erased);
 }
 
 void RedoBuilder::add(ObjectId id, std::span<const std::uint32_t> header, Bytes bytes) {

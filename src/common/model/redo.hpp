@@ -25,6 +25,8 @@ struct PageRedo {
   [[nodiscard]] bool writes_tree() const { return needs_image && !patches; }
   [[nodiscard]] static PageRedo parse(PageId page, Bytes records);  // Throws Malformed.
   [[nodiscard]] ObjectSet changed() const { return clears ? ObjectSet::all() : objects; }
+  // What a page that it empties held, if its writer knew. The log's form of it tells that too.
+  [[nodiscard]] std::optional<ObjectSet> emptied_of() const;
 };
 
 // Redo records, as a client builds them and the log stores them.
@@ -34,7 +36,8 @@ struct PageRedo {
 //                                 u32 offset (patch only), `size` bytes
 //
 // The operations are put (0), patch (1), erase (2) and clear (3), which erases every object. A
-// clear names serial 0, and comes before the page's other records. Redo that parses applies to any
+// clear names serial 0, and comes before the page's other records. Any bytes of it are only for the
+// trail: see for_log(). Redo that parses applies to any
 // page: a patch that misses its object, like an erase of nothing, changes nothing. A patch
 // of kind 1 may run past the object's end, which it then moves. One of kind 2 has Adds for its
 // bytes, and offset 0.
@@ -44,8 +47,8 @@ class Redo {
   [[nodiscard]] static Redo parse(Buffer bytes);  // Throws Malformed.
   [[nodiscard]] const Buffer& encoded() const { return bytes_; }
   [[nodiscard]] std::size_t size() const { return bytes_.size(); }
-  // Erases that follow a clear tell watchers what it took, and the log needs none of them. These
-  // give the redo without them, and its size.
+  // Erases that follow a clear tell watchers what it took, and the log needs only their runs of
+  // serials, as the clear's bytes. These give the redo in that form, and its size.
   [[nodiscard]] Redo for_log() const;
   [[nodiscard]] std::size_t size_for_log() const { return size() - needless_bytes_; }
   [[nodiscard]] std::span<const PageRedo> pages() const {
@@ -65,7 +68,7 @@ class RedoBuilder {
   void patch(ObjectId id, std::uint32_t offset, Bytes bytes, bool extends = false);
   void add_to(ObjectId id, Bytes adds);
   void erase(ObjectId id);
-  void clear(PageId page);
+  void clear(PageId page, Bytes erased = {});
   void copy(const PageRedo& page);
   void reserve(std::size_t size) { bytes_.reserve(size); }
   [[nodiscard]] std::size_t size() const { return bytes_.size(); }

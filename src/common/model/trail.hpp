@@ -39,7 +39,7 @@ struct Item {
   static constexpr bool compact = true;
   enum class Kind : std::uint8_t {
     objects,       // The serials from `first` to `last` of a user's page.
-    emptied,       // All that a user's page held. `first` is its file.
+    emptied,       // All that a user's page held. `first` is its file. See is_itemized().
     tree,          // `page` is the root, or zero if the changed page has no owner.
     dropped_tree,  // `page` is the root.
   };
@@ -50,9 +50,12 @@ struct Item {
   Serial last = 0;
 
   [[nodiscard]] bool is_of_objects() const { return kind <= Kind::emptied; }
+  // Whether the page's other items, which follow, are what it held. Before format 7 none was known.
+  [[nodiscard]] bool is_itemized() const { return kind == Kind::emptied && last != first; }
   [[nodiscard]] bool covers(ObjectId id) const {
     const bool named = first <= serial_of(id) && serial_of(id) <= last;
-    return page == page_of(id) && (kind == Kind::emptied || (kind == Kind::objects && named));
+    return page == page_of(id) &&
+           (kind == Kind::objects ? named : is_of_objects() && !is_itemized());
   }
   bool operator==(const Item&) const = default;
 };

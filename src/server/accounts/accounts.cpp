@@ -91,26 +91,55 @@ Grants parse_grants(const Json& fields) {
   return grants;
 }
 
-std::string to_text(const Accounts& accounts) {
+Json to_json(const std::vector<RestoreSource>& sources) {
+  Json list = Json::array();
+  for (const auto& [history, commit] : sources) list.push_back({history, commit});
+  return list;
+}
+
+std::vector<RestoreSource> parse_sources(const Json& fields, const char* name) {
+  std::vector<RestoreSource> sources;
+  for (const Json& one : fields.value(name, Json::array()))
+    sources.push_back({one.at(0), one.at(1)});
+  return sources;
+}
+
+Json to_json(const Accounts& accounts) {
   Json list = Json::object();
   for (const auto& [name, account] : accounts.by_name) {
     list[name] = {
         {"role", name_of(account.role)}, {"salt", account.salt}, {"verifiers", account.verifiers}};
   }
-  Json sources = Json::array();
-  for (const auto& [history, commit] : accounts.server.sources)
-    sources.push_back({history, commit});
   const ArchiveSetting& archive = accounts.archive;
   const std::vector<std::uint8_t> path(archive.path.begin(), archive.path.end());  // Of any bytes.
-  return with_version(
-      {{"accounts", list},
-       {"grants", to_json(accounts.grants)},
-       {"ended", accounts.server.ended},
-       {"sources", sources},
-       {"archive", {archive.identity, path, archive.history, archive.stopped}},
-       {"revision", accounts.revision},
-       {"origin", accounts.server.origin},
-       {"changed", accounts.changed.time_since_epoch() / std::chrono::nanoseconds(1)}});
+  return {{"accounts", list},
+          {"grants", to_json(accounts.grants)},
+          {"ended", accounts.server.ended},
+          {"sources", to_json(accounts.server.sources)},
+          {"archive", {archive.identity, path, archive.history, archive.stopped}},
+          {"revision", accounts.revision},
+          {"origin", accounts.server.origin},
+          {"changed", accounts.changed.time_since_epoch() / std::chrono::nanoseconds(1)}};
+}
+
+Accounts accounts_in(const Json& fields) {
+  Accounts accounts{.revision = fields.value("revision", std::uint64_t{0}),
+                    .server = {.origin = fields.value("origin", std::string())}};
+  accounts.changed += std::chrono::nanoseconds(fields.value("changed", std::int64_t{0}));
+  accounts.server.ended = fields.value("ended", std::vector<std::uint64_t>());
+  accounts.server.sources = parse_sources(fields, "sources");
+  if (const Json archive = fields.value("archive", Json()); !archive.is_null()) {
+    const std::vector<std::uint8_t> path = archive.at(1);
+    accounts.archive = {archive.at(0), {path.begin(), path.end()}, archive.at(2), archive.at(3)};
+  }
+  if (fields.contains("grants")) accounts.grants = parse_grants(fields.at("grants"));
+  for (const auto& [name, account] : fields.at("accounts").get_ref<const Json::object_t&>()) {
+    if (!net::is_account_name(name)) throw Malformed("an account's name is malformed");
+    accounts.by_name[name] = {role_named(account.at("role").get<std::string>()),
+                              hex_field(account, "salt", net::secret_bytes),
+                              account.value("verifiers", std::vector<std::string>())};
+  }
+  return accounts;
 }
 
 void set_server_key(Accounts& accounts, const std::string& tls) {
@@ -184,7 +213,10 @@ protocol::Credentials export_credentials(const Accounts& accounts, const Exporte
     keys["replaced"] = lineage.replaced;
     keys["replaced_below"] = lineage.replaced_below;
   }
-  return {with_version(std::move(keys)), to_text(accounts)};
+  if (!exporter.adopted_from.empty()) keys["adopted_from"] = to_json(exporter.adopted_from);
+  if (exporter.is_of_commit) keys["is_of_commit"] = true;
+  if (exporter.of_commit) keys["of_commit"] = to_json(*exporter.of_commit).dump();  // No indents.
+  return {with_version(std::move(keys)), with_version(to_json(accounts))};
 }
 
 Exporter exporter_of(const protocol::Credentials& exported) {
@@ -193,7 +225,11 @@ Exporter exporter_of(const protocol::Credentials& exported) {
     Lineage lineage = Lineage::numbered(fields.value("generation", unknown));
     lineage.replaced = fields.value("replaced", lineage.replaced);
     lineage.replaced_below = fields.value("replaced_below", lineage.replaced_below);
-    return Exporter{std::move(lineage)};
+    Exporter exporter{std::move(lineage), parse_sources(fields, "adopted_from"),
+                      fields.value("is_of_commit", false)};
+    if (fields.contains("of_commit"))
+      exporter.of_commit = accounts_in(Json::parse(fields.at("of_commit").get<std::string>()));
+    return exporter;
   });
 }
 
@@ -236,28 +272,6 @@ Keys parse_keys(std::string_view text) {
   });
 }
 
-Accounts parse_accounts(std::string_view text) {
-  return parse_with(text, [](const Json& fields) {
-    Accounts accounts{.revision = fields.value("revision", std::uint64_t{0}),
-                      .server = {.origin = fields.value("origin", std::string())}};
-    accounts.changed += std::chrono::nanoseconds(fields.value("changed", std::int64_t{0}));
-    accounts.server.ended = fields.value("ended", std::vector<std::uint64_t>());
-    for (const Json& source : fields.value("sources", Json::array())) {
-      accounts.server.sources.push_back({source.at(0), source.at(1)});
-    }
-    if (const Json archive = fields.value("archive", Json()); !archive.is_null()) {
-      const std::vector<std::uint8_t> path = archive.at(1);
-      accounts.archive = {archive.at(0), {path.begin(), path.end()}, archive.at(2), archive.at(3)};
-    }
-    if (fields.contains("grants")) accounts.grants = parse_grants(fields.at("grants"));
-    for (const auto& [name, account] : fields.at("accounts").get_ref<const Json::object_t&>()) {
-      if (!net::is_account_name(name)) throw Malformed("an account's name is malformed");
-      accounts.by_name[name] = {role_named(account.at("role").get<std::string>()),
-                                hex_field(account, "salt", net::secret_bytes),
-                                account.value("verifiers", std::vector<std::string>())};
-    }
-    return accounts;
-  });
-}
+Accounts parse_accounts(std::string_view text) { return parse_with(text, accounts_in); }
 
 }  // namespace strake

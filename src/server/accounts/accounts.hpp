@@ -51,6 +51,10 @@ inline constexpr std::array<std::string_view, 4> role_names = {"read-only", "rea
 // What a restore needs to know of the folder that was backed up. Zero is unknown.
 struct Exporter {
   Lineage lineage;
+  std::vector<RestoreSource> adopted_from{};
+  // Whether the accounts are known to be those of the backup's commit, with no later change.
+  bool is_of_commit = false;
+  std::optional<Accounts> of_commit{};  // Those, if not. They lack the server's keys.
 };
 // For a backup: the server's identity, and enough to check a secret but not to make one, nor to
 // sign anything.

@@ -17,7 +17,7 @@ namespace strake::cluster {
 
 // Members whose versions differ refuse each other. It covers the log's groups and a copy's files.
 // A message gains a field or a kind without a new version: see base/additions.hpp.
-inline constexpr std::uint32_t protocol_version = 3;
+inline constexpr std::uint32_t protocol_version = 4;
 
 // No encoded message is larger.
 inline constexpr std::size_t most_message_bytes = 64 * limits::mib;

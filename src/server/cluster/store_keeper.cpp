@@ -30,7 +30,6 @@ void StoreKeeper::advance(Time now) {
     reopen_at_ = never;
     copy_.reset();
     phase_ = Phase::opening;
-    how_.unsaved_trail = unsaved_trail_;
     how_.in_doubt = is_lasting(parts_.saved.doubt);
     parts_.host.open_store(how_);
   }

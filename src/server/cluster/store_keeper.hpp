@@ -100,7 +100,6 @@ class StoreKeeper {
       parts_.membership.stage == Stage::joined;  // It may never have had a store.
   Phase phase_ = Phase::to_open;
   AsMember how_;
-  const std::shared_ptr<trail::Shelf> unsaved_trail_ = std::make_shared<trail::Shelf>();
   std::optional<OpenStore> open_;
   std::optional<LogRepairer> closed_repairer_;
   bool mended_in_vain_ = false;

@@ -346,6 +346,21 @@ void Folder::require_current() const {
                   path().string(), reason.empty() ? "" : fmt::format(" ({})", reason)));
 }
 
+// Whether another history may have been served since this folder's last was.
+bool Folder::knows_of_rival(std::uint64_t history) const {
+  if (directory_.contains(superseded_file) || directory_.contains(behind_file) || noted_behind())
+    return true;
+  std::optional<Lineage> own;
+  try {
+    own = lineage_of(directory_);
+  } catch (const Corrupt&) {  // NOLINT(bugprone-empty-catch): it then lists nothing.
+  }
+  return std::ranges::any_of(Anchors(origin(), directory_).all(), [&](const Anchor& anchor) {
+    const auto& [lineage, position, from_quorum] = anchor.evidence;
+    return position.history != history && !(own && own->replaces(lineage.generation));
+  });
+}
+
 // A full disk must not lock out a folder that needs no new generation.
 void Folder::become_home(const std::vector<Lineage>& replaced) const try {
   renew_lineage(directory_, origin(), replaced);
@@ -393,7 +408,11 @@ void Folder::adopt(bool new_history, std::vector<Lineage> replaced) const {
     begin_history(disk, *history, replaced);
   } else {
     Store::adopt(disk, std::nullopt);
-    if (!MemberFile::is_in(directory_)) become_home(replaced);
+    if (!MemberFile::is_in(directory_)) {
+      // First, since the new lineage hides what it goes by.
+      if (!replaced.empty() || knows_of_rival(found)) Store::note_return(disk);
+      become_home(replaced);
+    }
   }
   // A server of 0.1 may have given an archive files, but none of this history.
   if (history && is_inherited() && !ArchiveState::is_in(directory_)) {

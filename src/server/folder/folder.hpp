@@ -99,6 +99,7 @@ class Folder {
   void begin_history(Disk& disk, std::uint64_t history, std::vector<Lineage> replaced) const;
   void become_home(const std::vector<Lineage>& replaced) const;
   [[nodiscard]] bool noted_behind() const;
+  [[nodiscard]] bool knows_of_rival(std::uint64_t history) const;
   void take_back_archive(std::uint64_t history) const;
 
   Directory directory_;

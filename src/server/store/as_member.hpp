@@ -1,15 +1,9 @@
 #pragma once
-#include <memory>
-
 #include <strake/errors.hpp>
 
 #include "store/log/log_position.hpp"
 
 namespace strake {
-
-namespace trail {
-struct Shelf;
-}
 
 // Opens a store for a member of a cluster. See store/replica/replica.hpp.
 struct AsMember {
@@ -18,9 +12,6 @@ struct AsMember {
   bool in_doubt = false;
   // and a log as far as it can be read, unless the checkpoint holds more.
   bool may_lose_end = false;
-  // One for all the stores that the process opens in turn. Each leaves the next what of its trail
-  // the disk had no room for.
-  std::shared_ptr<trail::Shelf> unsaved_trail{};
 };
 
 // The folder is a copy, and would open only `in_doubt`. Nothing has been changed.

@@ -23,7 +23,7 @@ struct TrailOptions {
   std::uint64_t volume_bytes = 256 << 20;
   std::uint32_t stretches_per_index = 64;
   std::uint64_t write_bytes = 256 << 10;       // Entries are saved once they take this much.
-  std::uint64_t most_unsaved_bytes = 8 << 20;  // While the disk has no room for them.
+  std::uint64_t most_unsaved_bytes = 8 << 20;  // With no room for more, erasing stops too.
 
   [[nodiscard]] bool keep_none() const { return bytes == 0 || age.count() == 0; }
   [[nodiscard]] std::chrono::seconds age_per_volume() const { return age / least_volumes; }

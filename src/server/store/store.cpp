@@ -21,6 +21,7 @@ Store::State::State(Disk& the_disk, const StoreOptions& the_options, const Root&
     : disk(the_disk),
       options(the_options),
       history(root.identity.history),
+      history_changes(root.history_changes),
       segments(disk, root.identity, root.replay.resume.address),
       contents(disk, root, segments, options),
       checkpoints(disk, root, contents.index, contents.file, contents.ledger),
@@ -61,6 +62,7 @@ void Store::State::adopt_epoch() {
 
 void Store::State::replay_rest(const Identity& identity) {
   probe<"redo folded during recovery">();
+  tail.wait_for_follower(true);  // Nobody has yet said whether it is required.
   LogReader reader(segments, identity, replayed.applied);
   reader.read_ahead_until(log_begin);
   for (std::uint64_t address = replayed.applied.address; address < log_begin;) {
@@ -73,6 +75,7 @@ void Store::State::replay_rest(const Identity& identity) {
     apply_recovered(*group, segments, contents);
     address = group->end.address;
   }
+  tail.wait_for_follower(false);
 }
 
 void Store::State::begin_epoch(std::uint64_t epoch) {
@@ -115,11 +118,20 @@ void Store::State::fail(const char* reason) {
 Store::Store(Disk& disk, const StoreOptions& options, std::uint64_t epoch)
     : state_(std::make_unique<State>(disk, options, read_root(disk), epoch)) {
   state_->begin_epoch(epoch);
-  if (!state_->checkpoints.root().must_draw_ids) return;
-  // Until the ids are drawn, a start knows that the log has no commit of the new history.
-  trail().enter(history());
-  trail().save();
-  draw_ids();
+  Root root = state_->checkpoints.root();
+  if (!root.must_draw_ids && root.history_changes.returned_at != unknown_commit) return;
+  // Until the root is written, a start knows that the log has no commit since the adoption.
+  if (std::exchange(root.must_draw_ids, false)) {
+    trail().enter();
+    trail().save();
+    draw_ids();
+  }
+  const trail::Mark last = trail().shelf().newest;
+  for (EndedHistory& ended : root.history_changes.ended) ended.last = std::min(ended.last, last);
+  root.history_changes.returned_at = std::min(root.history_changes.returned_at, newest().commit());
+  root.log_end = state_->log.forced();
+  state_->checkpoints.publish(root);
+  state_->history_changes = root.history_changes;
 }
 
 Store::Store(Disk& disk, const StoreOptions& options, AsMember member) {
@@ -139,6 +151,7 @@ const std::vector<Epoch>& Store::epochs() const { return state_->epochs; }
 std::vector<Extent> Store::recovered_extents() const { return state_->contents.ledger.extents(); }
 const storage::PageOwners& Store::owners() const { return state_->contents.ledger.owners(); }
 trail::Trail& Store::trail() { return state_->contents.trail; }
+const HistoryChanges& Store::history_changes() const { return state_->history_changes; }
 std::chrono::system_clock::time_point Store::time_of_day() const { return state_->disk.now(); }
 
 void Store::draw_ids() {
@@ -150,10 +163,6 @@ void Store::draw_ids() {
     state.write_alone({some.begin(), some.end()});
     rest = rest.subspan(some.size());
   }
-  Root root = state.checkpoints.root();
-  root.must_draw_ids = false;
-  root.log_end = state.log.forced();
-  state.checkpoints.publish(root);
 }
 
 void Store::close() {

@@ -18,6 +18,7 @@
 #include "store/accounts.hpp"
 #include "store/as_member.hpp"
 #include "store/disk_state.hpp"
+#include "store/history_changes.hpp"
 #include "store/options.hpp"
 #include "store/page_checks.hpp"
 #include "store/reclaimer.hpp"
@@ -178,6 +179,8 @@ class Store {
   // Lets a copy that is not open be served: as it is, or as the start of another history. Throws
   // CopiedFolder if it shares a part with another folder.
   static void adopt(Disk& disk, std::optional<std::uint64_t> new_history);
+  // Records in one that is not open that the database has gone back to it from another history.
+  static void note_return(Disk& disk);
   // Reads all of a database that is not open, changing nothing, and returns its newest commit.
   // Throws Corrupt, naming the place.
   static CommitNumber verify(Disk& disk, const OnProgress& progress, std::size_t threads = 1);
@@ -194,12 +197,15 @@ class Store {
   // next commit. Nothing if the store has never been given any. From any thread.
   [[nodiscard]] std::optional<Accounts> accounts() const;
   [[nodiscard]] std::optional<Accounts> accounts_at(const Snapshot& state) const;
+  // Those without such changes, unless the checkpoint of an earlier format has mixed them in.
+  [[nodiscard]] std::optional<Accounts> accounts_of_commit(const Snapshot& state) const;
 
   // Whose each page is, as of the forced commits. From any thread.
   [[nodiscard]] const storage::PageOwners& owners() const;
 
   // Who changed what, as of the forced commits. For trail/search.hpp, from any thread.
   [[nodiscard]] trail::Trail& trail();
+  [[nodiscard]] const HistoryChanges& history_changes() const;
 
   // The forced revisions: see model/revision.hpp. From any thread. No I/O.
   // Given a recent commit, the first lists those that there were then. The sizes are the present.

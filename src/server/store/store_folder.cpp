@@ -68,6 +68,13 @@ void force_copied_files(Disk& disk) {
   }
 }
 
+HistoryChanges after_new_history(const Root& found) {
+  std::vector<EndedHistory> ended = found.history_changes.ended;
+  if (!found.must_draw_ids) ended.push_back({found.identity.history});  // Or it has no commit.
+  if (ended.size() > HistoryChanges::most_ended) ended.erase(ended.begin());
+  return {std::move(ended)};
+}
+
 }  // namespace
 
 void Store::create(Disk& disk, std::uint64_t history, const StoreOptions& options,
@@ -123,6 +130,7 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
     Root root = found;
     root.identity.history = *new_history;
     root.must_draw_ids = true;
+    root.history_changes = after_new_history(found);
     repair_root(*file, found);
     write_root(*file, root);
   }
@@ -132,6 +140,15 @@ void Store::adopt(Disk& disk, std::optional<std::uint64_t> new_history) {
     report_no_room(disk, state_folder);
   }
   if (!paired || (new_history && !was_ever_paired(disk))) pair_anew(disk);
+}
+
+void Store::note_return(Disk& disk) {
+  Root root = read_root(disk);
+  const auto file = open_existing(disk, root_name);
+  repair_root(*file, root);
+  ++root.history_changes.returns;
+  root.history_changes.returned_at = unknown_commit;
+  write_root(*file, root);
 }
 
 LogOutline outline_of_log(Disk& disk) {

@@ -16,6 +16,10 @@ std::optional<Accounts> Store::accounts_at(const Snapshot& state) const {
   return state_->contents.ledger.accounts().at(state.commit());
 }
 
+std::optional<Accounts> Store::accounts_of_commit(const Snapshot& state) const {
+  return state_->contents.ledger.accounts().made_under(state.commit());
+}
+
 RevisionList Store::revisions(std::optional<CommitNumber> at) const {
   RevisionList list = state_->contents.index.revisions().list(at);
   list.limit = state_->options.revision_bytes;

@@ -65,6 +65,7 @@ struct Store::State {
   Disk& disk;
   const StoreOptions options;
   const std::uint64_t history;
+  HistoryChanges history_changes;
   storage::Segments segments;
   storage::Contents contents;
   storage::Checkpoints checkpoints;

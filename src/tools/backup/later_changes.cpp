@@ -329,9 +329,7 @@ void LaterChanges::keep_revocations(const Span& span) {
   for (const auto& [line, change] :
        keep_ungrants(accounts_.grants, span.newest.grants, span.untouched)) {
     kept_.push_back(line + span.where);
-    if (!change) continue;
-    kept_changes_.emplace_back(
-        NotedGrantChange{*change, {.label = "strake restore", .event = line}});
+    if (change) kept_changes_.push_back(as_kept(*change, line));
   }
   if (!ended.contains(digest_of(accounts_.server.tls))) return;
 
@@ -387,11 +385,7 @@ void LaterChanges::note_absences(const Span& span) {
 
 std::vector<std::string> LaterChanges::warnings() const {
   std::vector<std::string> all = histories_;
-  const auto list = [&](const char* what, const std::vector<std::string>& changes) {
-    if (!changes.empty()) all.push_back(fmt::format("{}: {}", what, fmt::join(changes, ", ")));
-  };
-  list("these later changes are kept", kept_);
-  list("these later changes are undone", undone_);
+  std::ranges::move(describe_later_changes(kept_, undone_), std::back_inserter(all));
   for (const std::string& doubt : std::set(doubts_.begin(), doubts_.end())) {
     all.push_back(
         "it cannot know of all later changes, so check `strake user list` for revoked "

@@ -82,6 +82,21 @@ std::vector<Ungrant> keep_ungrants(Grants& restored, const Grants& newest,
   return taken;
 }
 
+AccountChange as_kept(const GrantChange& change, const std::string& line) {
+  return NotedGrantChange{change, {.label = "strake restore", .event = line}};
+}
+
+std::vector<std::string> describe_later_changes(const std::vector<std::string>& kept,
+                                                const std::vector<std::string>& undone) {
+  std::vector<std::string> all;
+  const auto list = [&](const char* what, const std::vector<std::string>& changes) {
+    if (!changes.empty()) all.push_back(fmt::format("{}: {}", what, fmt::join(changes, ", ")));
+  };
+  list("these later changes are kept", kept);
+  list("these later changes are undone", undone);
+  return all;
+}
+
 std::vector<std::string> later_grants(const Accounts& restored, const Accounts& newest) {
   std::vector<std::string> lines;
   for (const Grant& grant : newest.grants.all()) {

@@ -19,6 +19,11 @@ struct Ungrant {
 // ungrant`.
 [[nodiscard]] std::vector<Ungrant> keep_ungrants(Grants& restored, const Grants& newest,
                                                  const Grants& untouched);
+// The record by which a restore says that it has kept an Ungrant.
+[[nodiscard]] AccountChange as_kept(const GrantChange& change, const std::string& line);
+// A warning for each of the lists that is not empty.
+[[nodiscard]] std::vector<std::string> describe_later_changes(
+    const std::vector<std::string>& kept, const std::vector<std::string>& undone);
 // A line for each grant and member that only `newest` has.
 [[nodiscard]] std::vector<std::string> later_grants(const Accounts& restored,
                                                     const Accounts& newest);

@@ -4,6 +4,7 @@
 
 #include "accounts/accounts.hpp"
 #include "archive/timeline.hpp"
+#include "backup/changes_since_commit.hpp"
 #include "backup/known_changes.hpp"
 #include "backup/later_changes.hpp"
 #include "backup/new_database.hpp"
@@ -94,8 +95,10 @@ class Restorer {
     if (redo.size() > 0) database_.commit(std::array{redo.finish()});
   }
 
-  void copy_trail(const BackupReader& backup) {
-    since_backups_commit_ = trail_.copy(backup, replay_.accounts().value().revision);
+  void copy_trail(const BackupReader& backup, bool ends_with_commit) {
+    const Accounts& last =
+        ends_with_commit && exporter_.of_commit ? *exporter_.of_commit : replay_.accounts().value();
+    since_backups_commit_ = trail_.copy(backup, last.revision);
   }
 
   // Past the last commit wanted, it takes the changes to the accounts up to the time `latest`, if
@@ -164,12 +167,9 @@ class Restorer {
       throw Misuse(fmt::format("the archive ends at commit {}; give that or less to --until",
                                reached_.commit));
     }
-    if (options.until == Until(backup_.inventory.commit) && !since_backups_commit_.empty()) {
-      reached_.warnings.push_back(fmt::format(
-          "these changes came after that commit, but are kept since the backup has them: {}",
-          fmt::join(since_backups_commit_, ", ")));
-    }
     Accounts accounts = accounts_.value_or(replay_.accounts().value());
+    if (options.until == Until(backup_.inventory.commit)) go_back_to_commit(accounts);
+    std::ranges::copy(exporter_.adopted_from, std::back_inserter(accounts.server.sources));
     accounts.server.sources.push_back({backup_.inventory.history, reached_.commit});
     reached_.has_administrator = std::ranges::any_of(accounts.by_name, [](const auto& entry) {
       return entry.second.role == Role::administrator;
@@ -198,6 +198,26 @@ class Restorer {
 
  private:
   [[nodiscard]] bool arrived() const { return until_ == reached_.commit; }
+
+  void go_back_to_commit(Accounts& accounts) {
+    std::vector<std::string>& warnings = reached_.warnings;
+    const Accounts of_backup = parse_credentials(backup_.inventory.credentials.value());
+    if (exporter_.of_commit) {
+      const ChangesSinceCommit changes(*exporter_.of_commit, of_backup);
+      changes.undo_additions(accounts);
+      kept_changes_.insert(kept_changes_.begin(), changes.kept_changes().begin(),
+                           changes.kept_changes().end());
+      std::ranges::move(changes.warnings(), std::back_inserter(warnings));
+    } else if (!exporter_.is_of_commit && of_backup.revision > 0) {
+      warnings.push_back(
+          since_backups_commit_.empty()
+              ? "the backup does not record whether its accounts changed after that commit, so "
+                "check `strake user list` and `strake grants`"
+              : fmt::format("these changes came after that commit, but are kept since the backup "
+                            "has them: {}",
+                            fmt::join(since_backups_commit_, ", ")));
+    }
+  }
 
   // In the backup's history.
   [[nodiscard]] Position position() const {
@@ -375,7 +395,7 @@ Restored restore(const RestoreOptions& options, const OnProgress& progress) {
   Restorer restorer(options.folder, backup.manifest(), until);
   restorer.copy_pages(backup, progress);
   restorer.copy_owners(backup);
-  restorer.copy_trail(backup);
+  restorer.copy_trail(backup, options.until == Until(backup.commit().number));
   if (archive) {
     const auto* time = options.until ? std::get_if<WallTime>(&*options.until) : nullptr;
     restorer.roll_forward(*archive, backup.commit(),

@@ -9,8 +9,7 @@ namespace strake::backup {
 // way if the disk is short of room. Calls throw Corrupt, DiskError or StorageFull.
 class RestoredTrail {
  public:
-  explicit RestoredTrail(Disk& disk)
-      : disk_(disk), trail_(disk, {.write_bytes = block_size, .most_unsaved_bytes = UINT64_MAX}) {}
+  explicit RestoredTrail(Disk& disk) : disk_(disk), trail_(disk, {.write_bytes = block_size}) {}
 
   // Comes first. It leaves out what came after the backup's accounts, which have that `revision`.
   // Gives the events of the changes to them that came after the backup's commit.

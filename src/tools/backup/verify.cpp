@@ -96,7 +96,7 @@ void require_not_replaced(const Folder& folder, std::uint64_t history) {
 std::string gaps_in_trail(Disk& disk) {
   const storage::Root root = storage::read_root(disk);
   trail::Trail trail(disk, {});
-  trail.open(root.identity.history, {root.replay.commit});
+  trail.open(root.identity.history, {root.replay.commit}, root.history_changes.ended);
   const trail::Reader reader{
       .select = [](const trail::PackedEntry& /*entry*/) { return std::nullopt; },
       .steps = true,

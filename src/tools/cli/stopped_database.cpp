@@ -58,6 +58,8 @@ StoppedDatabase::StoppedDatabase(Folder folder, Descriptor turn)
       accounts_(import_accounts(folder_, store_)),
       archive_(folder_, store_.history(), accounts_) {
   store_.tail().keep_log(archive_.place() || archive_.doubt());
+  // Only a server knows whether the archive is required.
+  store_.tail().wait_for_follower(!is_archive_skipped(folder_.directory()));
   folder_.directory().force_path();  // It may just have been renamed.
   if (const auto objection = objection_of_anchors(folder_, accounts_, store_)) {
     store_.close();

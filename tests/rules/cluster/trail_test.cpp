@@ -5,7 +5,7 @@
 namespace strake::sim {
 namespace {
 
-// All three disks are full, and the last entries of each trail are only in memory.
+// All three disks are full, and the last entries of each trail are only in memory and the log.
 class MembersTrails : public ClusterStage {
  protected:
   MembersTrails() {
@@ -17,9 +17,15 @@ class MembersTrails : public ClusterStage {
     pass(5s);
     before_ = writer.db.position();
     for (Node& node : members()) node.disk().set_capacity(node.disk().used_bytes());
-    for (const ObjectId part : parts_)
-      writer.db.update([&](Transaction& txn) { txn.erase(part); },
-                       {.label = std::string(200, 'x')});
+    try {
+      for (; erased_ < parts_.size(); ++erased_) {
+        writer.db.update([&](Transaction& txn) { txn.erase(parts_[erased_]); },
+                         {.label = std::string(200, 'x')});
+      }
+      ADD_FAILURE() << "the trails found room for every entry";
+    } catch (const StorageFull&) {
+      EXPECT_TRUE(a.store()->trail().has_unsaved());
+    }
     const auto grow = [](Transaction& txn) {
       txn.create(txn.create_file("large"), bytes_of(std::string(limits::mib, 'x')));
     };
@@ -39,12 +45,13 @@ class MembersTrails : public ClusterStage {
     std::size_t listed = 0;
     const auto count = [&](const trail::PackedEntry& /*entry*/) { return ++listed, std::nullopt; };
     EXPECT_NO_THROW(std::ignore = trail::list_after(
-                        a.store()->trail(), {before_, before_.commit + parts_.size(), 1}, {count}));
-    EXPECT_EQ(listed, parts_.size());
+                        a.store()->trail(), {before_, before_.commit + erased_, 1}, {count}));
+    EXPECT_EQ(listed, erased_);
   }
 
  private:
   std::vector<ObjectId> parts_ = std::vector<ObjectId>(1500);
+  std::size_t erased_ = 0;
   TrailPosition before_;
 };
 

@@ -96,10 +96,10 @@ class Run {
     }
     worker.edit();
     worker.audit(history::ids_in(crew_.history()));
-    for (std::string& text : audit_trail(database, crew_.history(), saboteur_.may_have_cut_trail(),
-                                         plan_.trims_trail()))
+    for (std::string& text :
+         audit_trail(database, crew_.history(), /*may_have_gaps=*/false, plan_.trims_trail()))
       complain(std::move(text));
-    mirrors_.audit(database, saboteur_.may_have_cut_trail());
+    mirrors_.audit(database, /*may_have_gaps=*/false);
     if (vault_) {
       vault_->audit();
       vault_.reset();

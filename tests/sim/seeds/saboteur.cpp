@@ -119,7 +119,6 @@ void Saboteur::fill_disk() {
   constexpr std::array folders{"", "", "", "log", "pages", "state"};
   const std::string folder = folders.at(dice_.below(folders.size()));
   world_.scheduler().trace("the disk of /{} fills", folder);
-  may_have_cut_trail_ = true;
   disk.set_capacity(
       disk.used_bytes(folder) + (dice_.percent(50) ? 0 : dice_.scale(1, 256 * limits::kib)),
       folder);

@@ -15,7 +15,6 @@ class Saboteur {
   void run();
   // Whether clients may have been told that a page is damaged.
   [[nodiscard]] bool failed_page_reads() const { return failed_page_reads_; }
-  [[nodiscard]] bool may_have_cut_trail() const { return may_have_cut_trail_; }
 
  private:
   void inflict(Fault fault);
@@ -43,7 +42,6 @@ class Saboteur {
   // Each counts disk operations down, and strikes at 1.
   std::uint64_t crash_in_ = 0;
   std::uint64_t fail_in_ = 0;
-  bool may_have_cut_trail_ = false;
 };
 
 }  // namespace strake::sim

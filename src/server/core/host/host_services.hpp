@@ -11,6 +11,11 @@
 #include "protocol/replies.hpp"
 #include "store/accounts.hpp"
 
+namespace strake {
+class Snapshot;
+class Store;
+}  // namespace strake
+
 namespace strake::core {
 
 struct HostReport {
@@ -55,9 +60,9 @@ class HostServices {
  public:
   virtual ~HostServices() = default;
   [[nodiscard]] virtual HostReport report() = 0;
-  // For a backup that is beginning, given the store's accounts if it has any. Throws Error.
-  [[nodiscard]] virtual protocol::Credentials credentials(
-      const std::optional<Accounts>& accounts) = 0;
+  // For a backup that is beginning at that state. Throws Error.
+  [[nodiscard]] virtual protocol::Credentials credentials(const Store& store,
+                                                          const Snapshot& state) = 0;
   // Waits until the change is durable, and then for `lease`. Gives GrantsChanged or a Failure.
   [[nodiscard]] virtual protocol::Reply change_grants(const NotedGrantChange& change,
                                                       Duration lease) = 0;

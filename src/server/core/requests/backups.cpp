@@ -17,7 +17,7 @@ void answer(const Exchange& exchange, protocol::AskInventory ask) {
       [inventory = std::move(inventory), state = *state](Store& store,
                                                          HostServices* host_services) mutable {
         if (host_services != nullptr)
-          inventory.credentials = host_services->credentials(store.accounts_at(state));
+          inventory.credentials = host_services->credentials(store, state);
         return std::move(inventory);
       },
       core.space.all().size() * sizeof(Extent));

@@ -9,27 +9,37 @@ namespace {
 
 using trail::Item;
 
-// A mirror that is given entries of an earlier history reads their objects in the present one. Its
-// next position has this added to its step, in case the server goes back to the earlier history.
-constexpr std::uint64_t told_by_a_later_history = 1'000'000'000'000;
+// A mirror reads its objects in the present history, whatever its position. So a position that is
+// handed out has a *stamp*, which is added to its step in this unit.
+constexpr std::uint64_t stamp_unit = 1'000'000'000'000;
+// For one in an earlier history, in case the database goes back to that.
+constexpr std::uint64_t told_by_a_later_history = 1;
 
 TrailPosition without_stamp(TrailPosition position) {
-  position.step %= told_by_a_later_history;
+  position.step %= stamp_unit;
   return position;
 }
 
-TrailPosition stamped(TrailPosition position, std::uint64_t present_history) {
-  if (position.history != present_history) position.step += told_by_a_later_history;
+// One from before the database last came back to this history says that its holder knows of that.
+TrailPosition stamped(TrailPosition position, const Store& store) {
+  const HistoryChanges& changes = store.history_changes();
+  if (position.history != store.history()) {
+    position.step += told_by_a_later_history * stamp_unit;
+  } else if (changes.returns > 0 && position.commit <= changes.returned_at) {
+    position.step += (told_by_a_later_history + changes.returns) * stamp_unit;
+  }
   return position;
 }
 
-// The trail may no longer have any entry of a history that the database was restored from.
+// The trail may no longer have any entry of a history that the database came from.
 bool was_trimmed(const TrailPosition& position, Store& store) {
   const trail::Shelf shelf = store.trail().shelf();
   const auto is_its = [&](const trail::Volume& it) { return it.name.history == position.history; };
   if (shelf.volumes.front().name.after.commit == 0 || std::ranges::any_of(shelf.volumes, is_its))
     return false;
-  const std::vector<RestoreSource> sources = store.accounts().value_or(Accounts()).server.sources;
+  std::vector<RestoreSource> sources = store.accounts().value_or(Accounts()).server.sources;
+  for (const auto& [history, last] : store.history_changes().ended)
+    sources.push_back({history, last.commit});
   const auto last = std::ranges::find(sources.rbegin(), sources.rend(), position.history,
                                       &RestoreSource::history);
   return last != sources.rend() && position.commit <= last->commit;
@@ -50,6 +60,7 @@ class EntryFilter {
         objects_(std::move(list.objects)),
         most_runs_(list.most_runs.value.value_or(UINT32_MAX)),
         history_(list.after.history),
+        is_for_backup_(list.through.has_value()),
         rights_(rights),
         owners_(owners) {
     std::ranges::sort(files_);
@@ -62,8 +73,12 @@ class EntryFilter {
     trail::Entry entry{.time = packed.time};
     bool concerned = wants_all() && rights_ == nullptr;
     bool changes_catalogue = false;
+    PageId emptied = 0;
     packed.for_each_item([&](const Item& item) {
       if (item.is_of_objects()) {
+        // A drop may erase millions, which a client would unpack one by one.
+        if (item.page == emptied && !is_for_backup_) return;
+        if (item.is_itemized()) emptied = item.page;
         concerned |= take_objects(item, entry.items);
         if (entry.items.size() > most_runs_)
           throw TrailGap("a commit changed too much to be listed", packed.mark.in(history_));
@@ -114,6 +129,7 @@ class EntryFilter {
   std::vector<protocol::PageObjects> objects_;
   std::size_t most_runs_;
   std::uint64_t history_;
+  bool is_for_backup_;
   const Rights* rights_;
   const storage::PageOwners& owners_;
 };
@@ -158,11 +174,13 @@ void reply_from_trail(const Exchange& exchange, const trail::Bounds& bounds, std
 trail::Listing list_for_client(Store& store, const trail::Bounds& bounds,
                                const trail::Reader& reader) {
   const auto next = [&](const TrailPosition& position) {
-    return reader.crosses_histories ? position : stamped(position, store.history());
+    return reader.crosses_histories ? position : stamped(position, store);
   };
   try {
     trail::Listing listing = trail::list_after(store.trail(), bounds, reader);
-    listing.next = next(listing.next);
+    if (bounds.entries > 0) listing.next = next(listing.next);
+    listing.newest = next(listing.newest);
+    if (listing.begins.history == store.history()) listing.begins = next(listing.begins);
     return listing;
   } catch (const TrailGap& gap) {
     throw TrailGap(gap.what(), next(gap.next()));
@@ -179,12 +197,15 @@ void answer(const Exchange& exchange, protocol::ListCommits& list) {
   const std::size_t runs = runs_in(list);
   require(runs <= limits::watched, "it asks for the commits to too many files and objects");
   const TrailPosition after = without_stamp(list.after);
-  if (after != list.after && after.history == exchange.core.store.history()) {
+  // A watch that has been stopped asks for no entries, to learn where to go on.
+  const bool follows = list.entries > 0 && !list.through;
+  if (const TrailPosition known = stamped(after, exchange.core.store);
+      follows && after.history == exchange.core.store.history() && list.after != known) {
     return exchange.reply(failure_for_gap(
-        {fmt::format("the history that last served this position has been given up, so a mirror "
-                     "must read everything again. Go on from {}",
-                     after.to_string()),
-         after}));
+        {fmt::format("a history that may have been served since this position has been given up, "
+                     "so a mirror must read everything again. Go on from {}",
+                     known.to_string()),
+         known}));
   }
   const CommitNumber visible = exchange.core.publisher.witness().commit;
   const trail::Bounds bounds{after, std::min(visible, list.through.value_or(visible)),

@@ -1,5 +1,6 @@
 #include "runtime/cluster/member_store.hpp"
 
+#include "archive/link.hpp"
 #include "runtime/archive/archive_hooks.hpp"
 #include "runtime/sizing.hpp"
 #include "store/commit/handover.hpp"
@@ -17,6 +18,8 @@ MemberStore::MemberStore(const MemberResources& resources, AsMember how,
     : resources_(resources),
       addition_(std::move(addition)),
       store_(resources.disk, fitted(resources.options.store), how) {
+  store_.tail().wait_for_follower(resources.options.archive_required.value_or(false) &&
+                                  !is_archive_skipped(resources.folder.directory()));
   follow_archive();
   const auto publish = [this](Forced forced) {
     const MutexLock lock(publishing_);

@@ -130,8 +130,16 @@ core::HostReport ServerHealth::what_was_told() {
   return report;
 }
 
-protocol::Credentials ServerHealth::credentials(const std::optional<Accounts>& accounts) {
-  return export_credentials(accounts ? *accounts : folder_.accounts(), exporter_);
+protocol::Credentials ServerHealth::credentials(const Store& store, const Snapshot& state) {
+  Exporter exporter = exporter_;
+  for (const auto& [history, last] : store.history_changes().ended)
+    exporter.adopted_from.push_back({history, last.commit});
+  const std::optional<Accounts> accounts = store.accounts_at(state);
+  if (!accounts) return export_credentials(folder_.accounts(), exporter);
+  std::optional<Accounts> of_commit = store.accounts_of_commit(state);
+  exporter.is_of_commit = of_commit && of_commit->revision == accounts->revision;
+  if (!exporter.is_of_commit) exporter.of_commit = std::move(of_commit);
+  return export_credentials(*accounts, exporter);
 }
 
 }  // namespace strake::server

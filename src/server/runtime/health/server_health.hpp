@@ -52,7 +52,8 @@ class ServerHealth final : public core::HostServices {
   [[nodiscard]] core::HostReport report() override;
   // Without the addition, or any measurement.
   [[nodiscard]] core::HostReport what_was_told();
-  [[nodiscard]] protocol::Credentials credentials(const std::optional<Accounts>& accounts) override;
+  [[nodiscard]] protocol::Credentials credentials(const Store& store,
+                                                  const Snapshot& state) override;
   [[nodiscard]] std::chrono::system_clock::time_point time_of_day() const override {
     return std::chrono::system_clock::now();
   }

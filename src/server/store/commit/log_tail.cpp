@@ -54,6 +54,13 @@ bool LogTail::admits_commits() const {
   return listener_ != nullptr && listener_->keeps_up();
 }
 
+std::optional<std::uint64_t> LogTail::pinned_from() const {
+  if (!waits_for_follower_ || !keeps_log()) return std::nullopt;
+  const MutexLock lock(mutex_);
+  if (listener_ != nullptr && listener_->keeps_up()) return std::nullopt;
+  return held_.resume.address;
+}
+
 CommitNumber LogTail::last_confirmable() const {
   if (!requires_follower_ || !keeps_log_) return std::numeric_limits<CommitNumber>::max();
   const MutexLock lock(mutex_);
@@ -227,10 +234,10 @@ ReplayPoint LogTail::releasable(const ReplayPoint& cleaned, bool scarce) {
   const bool holds_a_file =
       held_.resume.address < round_down(cleaned.resume.address, identity_.segment_bytes);
   if (scarce && holds_a_file && !pressure_) pressure_ = {now, cleaned.resume.address};
-  // While it is required, only the commits that were under way can add to what it holds.
-  const bool over_limit = !requires_follower_ &&
-                          std::min(held, excess(cleaned.resume.address, followed_before_)) > limit_;
-  if (over_limit || (scarce && pressure_ && now - pressure_->since > longest_stall)) {
+  const bool over_limit = std::min(held, excess(cleaned.resume.address, followed_before_)) > limit_;
+  const bool in_the_way = scarce && pressure_ && now - pressure_->since > longest_stall;
+  // While it is waited for, only the commits that were under way can add to what it holds.
+  if (!waits_for_follower_ && (over_limit || in_the_way)) {
     held_ = cleaned;
     left_behind_ = true;
   }

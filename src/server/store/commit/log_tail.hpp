@@ -18,8 +18,9 @@ class LeftBehind : public Error {
 // follower that keeps up gets each group from memory, while the log's disk is still forcing it.
 //
 // The log is kept by holding the checkpoint's replay point back, so it is kept across restarts too.
-// A follower is left behind rather than allowed to stop commits: once it holds more than its limit,
-// or trails the cleaner for more than a moment while the log's disk is short of space.
+// Unless it is required, a follower is left behind rather than allowed to stop commits: once it
+// holds more than its limit, or trails the cleaner for more than a moment while the log's disk is
+// short of space.
 //
 // In a cluster a group counts as forced only once it is durable, since until then it may be cut.
 class LogTail {
@@ -44,7 +45,12 @@ class LogTail {
   void keep_log(bool keep) { keeps_log_ = keep; }
   // If so, commits are admitted only while a follower listens and keeps up, and none that it lacks
   // may be confirmed, even if it is visible.
-  void require_follower(bool required) { requires_follower_ = required; }
+  void require_follower(bool required) { requires_follower_ = waits_for_follower_ = required; }
+  // Only the part of that which lets no log go that it lacks. It is for a store that confirms
+  // nothing itself, but may hold commits that another has left in doubt.
+  void wait_for_follower(bool waits) { waits_for_follower_ = waits; }
+  // Where the log begins that a follower keeps for good, since it is waited for and is not coming.
+  [[nodiscard]] std::optional<std::uint64_t> pinned_from() const;
   [[nodiscard]] bool admits_commits() const;
   [[nodiscard]] CommitNumber last_confirmable() const;
   // From now on an excerpt may end with the group that is being forced, so that the follower can
@@ -121,6 +127,7 @@ class LogTail {
   std::atomic<bool> is_fed_ = false;
   std::atomic<bool> keeps_log_ = true;
   std::atomic<bool> requires_follower_ = false;
+  std::atomic<bool> waits_for_follower_ = false;
   std::atomic<bool> force_failed_ = false;
 };
 

@@ -121,6 +121,7 @@ void Maintenance::survey() {
   const bool commits_wait = space_.wants_room() ||
                             contents_.backlog.weight() >= WriteThrottle::free_until(backlog_limit_);
   give_way_.update(slack(), commits_wait);
+  space_.note_pinned_log(tail_.pinned_from());
   sharing_memory_.take([&] { return share_memory_if_due(); });
 }
 
@@ -169,6 +170,7 @@ bool Maintenance::do_jobs(bool eager) {
   const auto [progressed, out_of_room] = tally;
   if (!progressed) note_idle_step();
   if (eager) space_.stuck = out_of_room && !progressed;
+  space_.trail_full = space_.trail_in_the_way() && (space_.trail_full || (eager && !progressed));
   if (out_of_room) space_.scarce = true;
   // Under load there is always progress to make.
   const bool relieved = !progressed || space_.has_room_for(backlog_limit_);
@@ -188,8 +190,17 @@ void Maintenance::resize_files(bool eager, Tally& tally) {
   contents_.file.slabs().keep_at_most(space_.slabs_to_keep());
   contents_.file.slabs().note_reserved(space_.reserved_in_page_file(backlog_limit_));
   tally.progressed |= giving_back && shrink_pages();
+  if (contents_.trail.lacks_room())  // Before another file takes what the pages have given up.
+    tally.note(checkpointing_.take([&] { return find_room_for_trail(); }));
   tally.note(checkpointing_.take([&] { return reserve_state(); }));
   tally.note(resizing_pages_.take([&] { return reserve_pages(); }));
+}
+
+Progress Maintenance::find_room_for_trail() {
+  const Progress progress = contents_.trail.save_if_due();
+  if (progress == Progress::some || !space_.trail_stops_erasing()) return progress;
+  const bool saved = lend_log_to(trail::trail_folder) && contents_.trail.save();
+  return saved ? Progress::some : Progress::no_room;
 }
 
 Progress Maintenance::reserve_pages() {
@@ -536,11 +547,23 @@ void Maintenance::copy_check_outs() {
   if (same || contents_.second_copy.write(images.front())) check_outs_copied_ = base.commit;
 }
 
+// A start makes the trail's entries anew from the replay point, so that must not pass any that are
+// unsaved. Each save takes a block at least, which a full disk spends only to free a file of the
+// log.
+bool Maintenance::waits_for_trail(const ReplayPoint& replay) const {
+  const bool frees_log = replay.resume.address >= segments_.begin() + segments_.size();
+  return contents_.trail.lacks_room() ||
+         (!frees_log && (space_.wants_room() || space_.short_after(0)) &&
+          contents_.trail.has_unsaved());
+}
+
 Progress Maintenance::checkpoint(bool eager) {
   if (!check_outs_copied_) copy_check_outs();
   if (holds_.checkpoints_paused() && !soon_short()) return Progress::none;
   const ReplayPoint cleaned = contents_.backlog.cleaned();
-  const ReplayPoint replay = tail_.releasable(cleaned, space_.log_in_the_way());
+  ReplayPoint replay = tail_.releasable(cleaned, space_.log_in_the_way());
+  const bool is_held = waits_for_trail(replay);
+  if (is_held) replay = checkpoints_.root().replay;
   const std::uint64_t dead = contents_.file.slabs().usage().dead;
   const std::uint64_t freed = replay.resume.address - segments_.begin();
   const std::uint64_t advanced = replay.resume.address - checkpoints_.root().replay.resume.address;
@@ -560,7 +583,7 @@ Progress Maintenance::checkpoint(bool eager) {
     return Progress::none;
   checkpointed_ = now;
   copy_check_outs();
-  contents_.trail.save();  // If the disk is too full for that, commits matter more.
+  if (!is_held && !contents_.trail.save()) replay = checkpoints_.root().replay;
   contents_.ledger.accounts().forget_before(checkpoints_.root().replay.resume.address,
                                             contents_.snapshots->oldest_from(0).value_or(0));
   const auto write = [&] { return checkpoints_.write(replay, log_, options_.receipts_per_file); };

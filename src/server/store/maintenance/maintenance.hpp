@@ -87,6 +87,8 @@ class Maintenance {
   [[nodiscard]] std::uint64_t growth_step() const;
   bool shrink_pages();
   Progress reserve_state();
+  Progress find_room_for_trail();
+  [[nodiscard]] bool waits_for_trail(const ReplayPoint& replay) const;
   bool find_room_for_state();
   // Renames a file that the log can do without. Call it with the turn for checkpoints.
   bool hand_over_segment(const std::string& name);

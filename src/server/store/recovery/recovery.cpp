@@ -38,9 +38,8 @@ Replayed replay(Disk& disk, Root root, const Segments& segments, LogReader& read
                 Checkpoints& checkpoints, Contents& contents, std::uint64_t room,
                 std::optional<AsMember> member) {
   const CommitNumber traced = load_checkpoint(disk, checkpoints, member.has_value());
-  if (member) contents.trail.share_unsaved(member->unsaved_trail);
   contents.trail.open(root.identity.history, replay_mark(root, contents.ledger.accounts()),
-                      root.must_draw_ids);
+                      root.history_changes.ended, root.must_draw_ids);
   Replayed found{root.replay.resume, root.replay.resume};
   CommitNumber last = contents.last_commit();
   std::uint64_t durable =

@@ -44,7 +44,7 @@ Admission Space::check(const Demand& demand) {
   const bool grows = demand.pages > 0;
   // full() reports these for as long as they last. They can outlast the lack of room, and all that
   // has since been freed must not then be noted as too little.
-  const bool flagged = stuck || (state_full && state_short());
+  const bool flagged = stuck || trail_full || (state_full && state_short());
   if (const auto futile = check_with_log_gone(demand)) {
     futile_.note(1);
     if (*futile == Admission::later || survey == 0 || survey != exact_survey_)
@@ -52,7 +52,8 @@ Admission Space::check(const Demand& demand) {
     note_refusal();
     return Admission::disk_full;
   }
-  Admission admission = check_pages(demand.pages);
+  Admission admission = check_trail(demand.effect());
+  if (admission == Admission::granted) admission = check_pages(demand.pages);
   if (admission == Admission::granted)
     admission = check_state(state_bytes(demand), demand.effect());
   if (admission == Admission::granted) {
@@ -134,7 +135,7 @@ Room Space::room() const {
         effect == Effect::drops
             ? restart_reserve_ / 2
             : restart_reserve_ + (effect == Effect::grows ? erase_reserve_.load() : 0);
-    const bool any = log_end_needed(0, effect) <= end;
+    const bool any = log_end_needed(0, effect) <= end && !trail_stops(effect);
     room.log_end.push_back(any ? excess(end, kept + LogWriter::room_for(0)) : 0);
     room.state.push_back(excess(checkpoints_.room(), state_needed(effect)));
   }
@@ -160,6 +161,27 @@ Admission Space::check_small_record() {
   const std::uint64_t room = LogWriter::room_for(0);
   const bool fits = least_log_end() + room <= segments_.writable_end();
   return fits ? Admission::granted : check_log(room, Effect::erases, 0);
+}
+
+bool Space::trail_in_the_way() const {
+  const trail::Trail& trail = contents_.trail;
+  return trail.lacks_room() &&
+         (trail.backlog() > 0.5 || log_.forced() >= segments_.begin() + segments_.size());
+}
+
+bool Space::trail_stops_erasing() const {
+  return trail_in_the_way() && (erasing_short() || contents_.trail.backlog() > 0.5);
+}
+
+bool Space::trail_stops(Effect effect) const {
+  return trail_in_the_way() && (effect == Effect::grows || contents_.trail.backlog() > 1);
+}
+
+Admission Space::check_trail(Effect effect) {
+  if (!trail_stops(effect)) return Admission::granted;
+  scarce = true;
+  const bool hopeless = effect == Effect::grows ? trail_full : stuck;
+  return hopeless ? Admission::disk_full : Admission::later;
 }
 
 Admission Space::check_pages(std::uint64_t growth) {
@@ -189,7 +211,7 @@ std::uint64_t Space::page_file_with(bool more_in_hand, std::uint64_t backlog_lim
   const std::uint64_t needed = page_room_needed(growth_awaited_.largest());
   const Slabs::Usage slabs = contents_.file.slabs().usage();
   const std::uint64_t least = packed(slabs) + needed;
-  if (!more_in_hand || log_short() || state_short()) return least;
+  if (!more_in_hand || log_short() || state_short() || contents_.trail.lacks_room()) return least;
 
   // The file cannot grow while its disk pauses. It keeps more for a busier backlog, and at least
   // reaches the size that rewriting would soon give it.
@@ -234,8 +256,9 @@ Admission Space::check_log(std::uint64_t bytes, Effect effect, std::uint64_t gro
   }
   if (!can_grow) note_log_lacks_room();
   // The files that were retired since the last survey are not yet counted as free.
-  const bool can_recycle = log_.promised() >= surveyed_log_begin_ + segments_.size() ||
-                           lacking <= segments_.spare_bytes();
+  const bool can_recycle =
+      std::min(log_.promised(), pinned_from_.load()) >= surveyed_log_begin_ + segments_.size() ||
+      lacking <= segments_.spare_bytes();
   return !stuck && (can_grow || can_gain || can_recycle) ? Admission::later : Admission::disk_full;
 }
 
@@ -251,7 +274,7 @@ bool Space::pages_can_give(std::uint64_t log_bytes, std::uint64_t growth) const 
 }
 
 bool Space::full() const {
-  return stuck || disk_.overwrites_lack_room() ||
+  return stuck || trail_full || disk_.overwrites_lack_room() ||
          attainable() + kept_for_backups_ < margin_ + limits::page ||
          free_for_log_ + free_for_pages_ < room_wanted_ || (state_full && state_short());
 }
@@ -408,6 +431,7 @@ bool Space::log_short() const {
 bool Space::reserve_yields() const {
   if (journal_running_out()) return true;
   if (contents_.backlog.weight() > 0) return false;
+  if (trail_stops_erasing()) return true;
   const std::uint64_t log_once_reused = segments_.writable_end() + segments_.spare_bytes();
   return log_once_reused <
              segments_.begin() + segments_.size() + restart_reserve_ + erase_reserve_ / 2 ||
@@ -416,7 +440,8 @@ bool Space::reserve_yields() const {
 
 std::optional<std::size_t> Space::slabs_to_keep() const {
   const bool log_waits = log_short() && !log_may_grow();
-  if (!log_waits && !(state_full && state_short())) return std::nullopt;
+  if (!log_waits && !(state_full && state_short()) && !contents_.trail.lacks_room())
+    return std::nullopt;
   if (reserve_yields()) return Slabs::least_reserve;
   const std::uint64_t slab = contents_.file.slabs().slab_bytes();
   return round_up(page_room_needed(growth_awaited_.largest()), slab) / slab;

@@ -42,8 +42,9 @@ struct Room {
 // 3. The log reaches past the end of its first segment, by the room for erasing and for restarts.
 //
 // So erasing, which adds nothing to 1, can go round the log for as long as 2 holds. What it adds to
-// 2 comes from the log, if need be (see state/relocation.hpp). A database that an older release
-// left on a full disk lacks this room, and gets it as erasing frees some.
+// 2 comes from the log, if need be (see state/relocation.hpp). Its entries in the trail keep their
+// log until they are saved, in room that the page file or the log gives up. A database that an
+// older release left on a full disk lacks this room, and gets it as erasing frees some.
 class Space {
  public:
   Space(Disk& disk, const StoreOptions& options, const Contents& contents, const Segments& segments,
@@ -89,6 +90,10 @@ class Space {
   void note_log_lacks_room();
   // Whether the follower has yet to read a file that the log has filled.
   void note_follower(bool keeps_log);
+  // No log from this address on will be reused, whatever maintenance does.
+  void note_pinned_log(std::optional<std::uint64_t> from) {
+    pinned_from_ = from.value_or(UINT64_MAX);
+  }
   // Whether maintenance should make all the room that it can.
   [[nodiscard]] bool wants_room() const { return scarce || futile_.largest() > 0; }
   // Whether room is short on the log's disk, so that a shorter log could help.
@@ -132,14 +137,18 @@ class Space {
   [[nodiscard]] bool short_after(std::uint64_t bytes) const;
   // Whether commits will soon wait for the log to grow.
   [[nodiscard]] bool log_nearly_full() const;
+  // Whether the trail lacks room, and so keeps a file of the log or too much memory.
+  [[nodiscard]] bool trail_in_the_way() const;
+  // Whether that stops erasing, or soon will.
+  [[nodiscard]] bool trail_stops_erasing() const;
   // Whether the log has less than half of its room for erasing.
   [[nodiscard]] bool erasing_short() const;
   // Whether the journal's files have yet to get their room, as after an upgrade on a full disk.
   [[nodiscard]] bool state_unreserved() const;
   // Whether that is so, and the checkpoints that could make the room will soon have none.
   [[nodiscard]] bool journal_running_out() const;
-  // If commits wait for the log or the journal, and those for the disk: how many free slabs the
-  // pages need themselves.
+  // If commits wait for the log, the journal or the trail, and those for the disk: how many free
+  // slabs the pages need themselves.
   [[nodiscard]] std::optional<std::size_t> slabs_to_keep() const;
   // About how much more the pages' disk could take.
   [[nodiscard]] std::uint64_t room_for_pages() const {
@@ -158,6 +167,8 @@ class Space {
   std::atomic<bool> stuck = false;
   // Whether the last attempt to grow the journal's files failed.
   std::atomic<bool> state_full = false;
+  // Whether the trail is in the way, though the other files have given up all but their reserves.
+  std::atomic<bool> trail_full = false;
 
  private:
   [[nodiscard]] static std::uint64_t state_bytes(const Demand& demand);
@@ -168,6 +179,8 @@ class Space {
   // Whether the log could grow by so much if the page file shrank, and kept room for `growth`.
   [[nodiscard]] bool pages_can_give(std::uint64_t log_bytes, std::uint64_t growth) const;
   [[nodiscard]] Admission check_state(std::uint64_t bytes, Effect effect);
+  [[nodiscard]] Admission check_trail(Effect effect);
+  [[nodiscard]] bool trail_stops(Effect effect) const;
   [[nodiscard]] Admission check_pages(std::uint64_t growth);
   // Whether the room that the disk has for pages is in their file yet.
   [[nodiscard]] Admission check_page_file(std::uint64_t growth);
@@ -179,7 +192,7 @@ class Space {
   // By a segment and `log_bytes`, with room left for `page_bytes` if they share its disk.
   [[nodiscard]] bool log_can_grow_by(std::uint64_t log_bytes, std::uint64_t page_bytes) const;
   [[nodiscard]] bool log_short() const;
-  // Whether the log and the journal come before the page file's reserve of slabs.
+  // Whether the log, the journal and the trail come before the page file's reserve of slabs.
   [[nodiscard]] bool reserve_yields() const;
   // It keeps more in hand so that commits need not wait, unless the others are short.
   [[nodiscard]] std::uint64_t page_file_with(bool more_in_hand, std::uint64_t backlog_limit) const;
@@ -226,6 +239,7 @@ class Space {
   // The segments on the pages' disk that the log has done with, or will have once they are folded.
   std::atomic<std::uint64_t> left_by_log_ = 0;
   std::atomic<std::uint64_t> room_wanted_ = 0;
+  std::atomic<std::uint64_t> pinned_from_ = UINT64_MAX;
   std::atomic<Time> follower_keeps_log_since_ = never;
   RecentDemand futile_;  // Not zero if check_with_log_gone() has lately answered.
   RecentDemand log_refused_;

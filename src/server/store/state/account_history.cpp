@@ -3,6 +3,8 @@
 namespace strake::storage {
 namespace {
 
+constexpr std::uint64_t first_revision = 0;
+
 // The most that it adds to a whole checkpoint.
 std::uint64_t growth_of(const AccountRecord& record) {
   const bool revokes = takes_rights_away(record);
@@ -15,9 +17,16 @@ void apply_to(std::optional<Accounts>& accounts, const AccountRecord& record) {
 
 }  // namespace
 
-void AccountHistory::restore(const AccountRecord& record) {
-  const MutexLock lock(records_mutex_);
+void AccountHistory::fold_into_oldest(const AccountRecord& record, CommitNumber commit) {
+  // A new database's first record is in its first checkpoint, and follows no commit.
+  if (oldest_ && (oldest_->after != record.after || oldest_->revision <= first_revision))
+    oldest_at_commit_ = record.after >= commit ? oldest_ : std::nullopt;
   apply_to(oldest_, record);
+}
+
+void AccountHistory::restore(const AccountRecord& record, CommitNumber commit) {
+  const MutexLock lock(records_mutex_);
+  fold_into_oldest(record, commit);
   apply_to(newest_, record);
   bytes_ += growth_of(record);
 }
@@ -43,7 +52,9 @@ void AccountHistory::forget_before(std::uint64_t address, CommitNumber commit) {
   for (;;) {
     const MutexLock lock(records_mutex_);
     if (count_before(address) == 0 || count_through(commit) == 0) return;
-    apply_to(oldest_, *entries_.front().record);
+    const bool is_first = !oldest_;
+    fold_into_oldest(*entries_.front().record, commit);
+    if (is_first) oldest_at_commit_ = oldest_;
     entries_.pop_front();
   }
 }
@@ -69,6 +80,17 @@ std::optional<Accounts> AccountHistory::at(CommitNumber commit) const {
   return fold(std::max<std::size_t>(count_through(commit), oldest_ ? 0 : 1));
 }
 
+std::optional<Accounts> AccountHistory::fold_before(CommitNumber commit) const {
+  if (oldest_ && oldest_->after >= commit && oldest_->revision > first_revision)
+    return oldest_at_commit_;
+  return fold(std::max<std::size_t>(commit > 0 ? count_through(commit - 1) : 0, oldest_ ? 0 : 1));
+}
+
+std::optional<Accounts> AccountHistory::made_under(CommitNumber commit) const {
+  const MutexLock lock(records_mutex_);
+  return fold_before(commit);
+}
+
 std::optional<Accounts> AccountHistory::before(std::uint64_t address) const {
   const MutexLock lock(records_mutex_);
   return fold(count_before(address));
@@ -89,7 +111,8 @@ std::vector<SharedAccountRecord> AccountHistory::between(std::uint64_t begin,
   return records;
 }
 
-std::vector<SharedAccountRecord> AccountHistory::whole_before(std::uint64_t address) {
+std::vector<SharedAccountRecord> AccountHistory::whole_before(std::uint64_t address,
+                                                              CommitNumber commit) {
   const auto accounts = before(address);
   if (!accounts) return {};
   const SharedAccountRecord whole(as_record(*accounts));
@@ -98,7 +121,10 @@ std::vector<SharedAccountRecord> AccountHistory::whole_before(std::uint64_t addr
   for (const Entry& entry : entries_)
     bytes += entry.address < address ? 0 : growth_of(*entry.record);
   bytes_ = bytes;
-  return {whole};
+  const auto earlier = accounts->after >= commit ? fold_before(accounts->after) : std::nullopt;
+  if (!earlier || earlier->revision == accounts->revision) return {whole};
+  bytes_ = std::max(bytes, (bytes + growth_of(as_record(*earlier))) / 2 + 1);
+  return {SharedAccountRecord(as_record(*earlier)), whole};
 }
 
 }  // namespace strake::storage

@@ -19,7 +19,8 @@ struct AccountFreeLog {
 // has none until they are imported. Thread-safe.
 class AccountHistory {
  public:
-  void restore(const AccountRecord& record);
+  // No state before `commit` will be asked about.
+  void restore(const AccountRecord& record, CommitNumber commit);
   // Takes each forced group in turn.
   void add(const Group& group);
   // Nothing will be asked about the log before that address, or a state before that commit.
@@ -27,15 +28,20 @@ class AccountHistory {
 
   // With all records that precede the commit after `commit`, but at least with the first.
   [[nodiscard]] std::optional<Accounts> at(CommitNumber commit) const;
+  // With no record that follows that commit, but at least with the first. Nothing if those were
+  // folded into a checkpoint that did not keep them apart, as before format 7.
+  [[nodiscard]] std::optional<Accounts> made_under(CommitNumber commit) const;
   [[nodiscard]] std::optional<Accounts> before(std::uint64_t address) const;
   [[nodiscard]] AccountFreeLog free_log() const;
 
-  // For checkpoints: the records between two replay points, or one that stands for all before one.
+  // For checkpoints: the records between two replay points, or those that stand for all before one.
+  // These are two if the point comes after changes that follow its commit.
   [[nodiscard]] std::vector<SharedAccountRecord> between(std::uint64_t begin,
                                                          std::uint64_t end) const;
-  [[nodiscard]] std::vector<SharedAccountRecord> whole_before(std::uint64_t address);
+  [[nodiscard]] std::vector<SharedAccountRecord> whole_before(std::uint64_t address,
+                                                              CommitNumber commit);
   // The most that the second of those takes.
-  [[nodiscard]] std::uint64_t encoded_bytes() const { return bytes_; }
+  [[nodiscard]] std::uint64_t encoded_bytes() const { return 2 * bytes_; }
 
  private:
   struct Entry {
@@ -43,6 +49,10 @@ class AccountHistory {
     SharedAccountRecord record;
   };
 
+  void fold_into_oldest(const AccountRecord& record, CommitNumber commit)
+      STRAKE_REQUIRES(records_mutex_);
+  [[nodiscard]] std::optional<Accounts> fold_before(CommitNumber commit) const
+      STRAKE_REQUIRES(records_mutex_);
   // With the first `count` entries.
   [[nodiscard]] std::optional<Accounts> fold(std::size_t count) const
       STRAKE_REQUIRES(records_mutex_);
@@ -53,6 +63,8 @@ class AccountHistory {
 
   mutable Mutex records_mutex_;  // A group with no record of accounts does not wait for it.
   std::optional<Accounts> oldest_ STRAKE_GUARDED_BY(records_mutex_);  // Before the entries.
+  // What those were at the commit that their last record follows, if that may be asked.
+  std::optional<Accounts> oldest_at_commit_ STRAKE_GUARDED_BY(records_mutex_);
   std::deque<Entry> entries_ STRAKE_GUARDED_BY(records_mutex_);
   std::optional<Accounts> newest_ STRAKE_GUARDED_BY(records_mutex_);
   mutable Mutex mutex_;

@@ -93,7 +93,8 @@ CommitNumber Checkpoints::load() {
       [&](const std::vector<DamagedImage>& images) { index_.damage().restore(images); },
       [](ReservedType /*refused when read*/) {},
       [&](const std::vector<SharedAccountRecord>& records) {
-        for (const SharedAccountRecord& record : records) ledger_.accounts().restore(*record);
+        for (const SharedAccountRecord& record : records)
+          ledger_.accounts().restore(*record, root().replay.commit);
       },
       [&](const AsideImages& list) { index_.aside().restore(list); },
       [&](std::vector<KeptImage> images) {
@@ -375,7 +376,7 @@ bool Checkpoints::write_whole_from(std::unique_ptr<Draft> draft, Root& root,
     auto more = ledger_.sessions_after(some.back().key);
     journal.add(std::exchange(some, std::move(more)));
   }
-  journal.add(ledger_.accounts().whole_before(replay.resume.address));
+  journal.add(ledger_.accounts().whole_before(replay.resume.address, replay.commit));
   if (!finish(journal, fresh, 0, 0)) {
     retire_other_journals(disk_, root);
     return false;

@@ -9,7 +9,7 @@ namespace strake::storage {
 namespace {
 
 constexpr std::uint64_t magic = 0x4244'454b'4152'5453;  // "STRAKEDB"
-constexpr std::uint32_t format_version = 6;             // Format 2 was never released.
+constexpr std::uint32_t format_version = 7;             // Format 2 was never released.
 
 struct Stamp {
   std::uint64_t magic = 0;
@@ -54,8 +54,8 @@ std::optional<StampedRoot> decode_copy(const Disk& disk, Bytes block) {
     const auto stamp = Decoder(*payload).get<Stamp>();
     if (stamp.magic != magic) return std::nullopt;
     if (stamp.version >= 4 && stamp.version <= format_version) {
-      std::vector padded(payload->begin(), payload->end());  // It may end before its last field.
-      padded.resize(padded.size() + encoded_size(ScrubPoint{}));
+      std::vector padded(payload->begin(), payload->end());  // It may lack its last fields.
+      padded.resize(padded.size() + encoded_size(ScrubPoint{}) + encoded_size(HistoryChanges{}));
       return Decoder(Bytes(padded)).get<StampedRoot>();
     }
     if (stamp.version == 3) return upgrade(decode<Format3Root>(*payload));

@@ -1,5 +1,6 @@
 #pragma once
 #include "store/disk/frame.hpp"
+#include "store/history_changes.hpp"
 #include "store/identity.hpp"
 #include "store/state/account_history.hpp"
 #include "store/state/backlog.hpp"
@@ -23,7 +24,8 @@ struct ScrubPoint {
 
 // Names the current checkpoint. Everything else on disk is found from here. A database of
 // format 1 has the fields up to `log_end`, one of format 3 those up to `followed`, one of format 4
-// those up to `term`, and each the defaults of the rest.
+// those up to `term`, one of formats 5 and 6 those up to `scrub`, and each the defaults of the
+// rest.
 struct Root {
   Identity identity;
   std::uint64_t checkpoints = 0;
@@ -40,6 +42,7 @@ struct Root {
   bool member = false;  // A cluster's member wrote last, so the log has a loose end.
   LoggedTerm term;      // The last that the checkpoint holds.
   ScrubPoint scrub;
+  HistoryChanges history_changes;
 };
 
 // Throws NotFound if the disk holds no database, and Corrupt or DiskError if neither copy of the
@@ -51,7 +54,7 @@ struct Root {
 // Writes two copies, one after the other, so that neither a crash nor damage to one loses it.
 void write_root(File& file, const Root& root);
 // Makes both copies durably equal to the root that was read, without risking a good one. This
-// is also the store's whole migration, so it comes before anything of format 6 is written.
+// is also the store's whole migration, so it comes before anything of format 7 is written.
 void repair_root(File& file, const Root& root);
 inline constexpr std::uint64_t root_bytes = 2 * block_size;
 

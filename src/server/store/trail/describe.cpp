@@ -33,11 +33,13 @@ std::optional<ChangedTree> tree_changed_by(const PageRedo& redo, Owner owner) {
 }
 
 void pack_objects(const PageRedo& redo, FileId file, EntryPacker& packer) {
+  const std::optional<ObjectSet> held = redo.emptied_of();
   if (redo.clears) {
-    packer.add({Item::Kind::emptied, redo.page, fmt::underlying(file), fmt::underlying(file)});
-    if (redo.empties) return;
+    const Serial own = fmt::underlying(file);
+    packer.add({Item::Kind::emptied, redo.page, own, own + (held ? 1 : 0)});
+    if (redo.empties && !held) return;
   }
-  for (const auto [first, last] : redo.objects.ranges())
+  for (const auto [first, last] : (held ? *held : redo.objects).ranges())
     packer.add({Item::Kind::objects, redo.page, first, last});
 }
 

@@ -334,8 +334,11 @@ class BackwardSearch : Search {
   [[nodiscard]] std::optional<Entry> change_in(const PackedEntry& packed, std::size_t place) const {
     if (packed.mark.commit > last_wanted_ || is_hidden(place, packed.mark)) return std::nullopt;
     std::vector<Item> items;
+    std::optional<Item> emptying;
     packed.for_each_item([&](const Item& item) {
+      if (item.is_itemized() && item.page == page_of(id_)) emptying = item;
       if (!item.covers(id_)) return;
+      if (emptying) return items.push_back(*emptying);
       const bool named = item.kind == Item::Kind::objects;
       items.push_back(named ? Item{item.kind, item.page, serial_of(id_), serial_of(id_)} : item);
     });

@@ -29,31 +29,6 @@ void attach_indexes(Volume& volume, IndexesByVolume& found, std::vector<std::str
 
 }  // namespace
 
-Trail::~Trail() {
-  if (!shared_ || !retry_save_at_) return;
-  const MutexLock lock(mutex_);
-  end_block();
-  shared_->volumes = std::move(volumes_);
-}
-
-void Trail::take_unsaved(std::uint64_t history, Mark replayed) {
-  std::vector<Volume> earlier = std::exchange(shared_->volumes, {});
-  const auto is_last_file = [&](const Volume& volume) STRAKE_REQUIRES(mutex_) {
-    return volume.name.id == volumes_.back().name.id;
-  };
-  // Otherwise the files are a copy of another member's.
-  if (!volumes_.empty() && std::ranges::none_of(earlier, is_last_file)) return;
-  for (Volume& volume : earlier) {
-    if (volume.name.history != history || volume.unsaved.empty()) continue;
-    const Mark after = volume.unsaved.front().after;
-    if (after >= replayed) continue;
-    shelve({{0, Kind::entries, history, after, volume.name.begun, disk_.random()},
-            0,
-            std::move(volume.unsaved)});
-    retry_save_at_ = disk_.steady_now();
-  }
-}
-
 void Trail::find_files() {
   std::vector<Volume> volumes;
   IndexesByVolume indexes;
@@ -86,7 +61,8 @@ void Trail::find_files() {
   }
 }
 
-void Trail::open(std::uint64_t history, Mark replayed, bool adopted) {
+void Trail::open(std::uint64_t history, Mark replayed, std::span<const EndedHistory> ended,
+                 bool adopted) {
   find_files();
   const MutexLock lock(mutex_);
   const std::optional<VolumeName> last =
@@ -98,23 +74,48 @@ void Trail::open(std::uint64_t history, Mark replayed, bool adopted) {
       replayed = std::max(replayed, volume.name.after);
     }
   }
-  // Its first start was cut short, between the two volumes that part the histories.
-  if (adopted && last && last->kind == Kind::closes_history)
+  auto unreached = std::ranges::find_if(ended, [&](const EndedHistory& it) {
+    return last ? it.history == last->history && it.last >= replayed : it.last > replayed;
+  });
+  const bool is_closed = last && last->kind == Kind::closes_history;
+  // A start was cut short, between the two volumes that part the histories.
+  if (is_closed && (adopted || unreached != ended.end()))
     replayed = std::max(replayed, last->after);
-  newest_ = replayed;
-  if (last && last->kind == Kind::closes_history) {  // The next history's files are lost or unmade.
-    begin_volume(Kind::opens_history, history, last->after == replayed ? replayed : Mark());
-  } else if (last && adopted) {
+  if (is_closed && unreached != ended.end()) ++unreached;
+  unreached_.assign(unreached, ended.end());
+  present_ = history;
+  if (!unreached_.empty()) {
+    history = unreached_.front().history;
+  } else if (adopted && last && !is_closed) {  // By an earlier format, or again before it served.
     history = last->history;
+  }
+  newest_ = replayed;
+  if (is_closed) {  // The next history's files are lost or unmade.
+    begin_volume(Kind::opens_history, history, last->after == replayed ? replayed : Mark());
   } else if (last && last->history != history) {  // Those two are lost.
     begin_history(replayed.in(history));
-  } else if (shared_) {
-    take_unsaved(history, replayed);
   }
   begin_volume(Kind::entries, history, replayed);
+  pass_ended_histories();
 }
 
-void Trail::enter(std::uint64_t history) { continue_at(shelf().newest.in(history)); }
+void Trail::pass_ended_histories() {
+  while (!unreached_.empty() && unreached_.front().last <= newest_) {
+    unreached_.pop_front();
+    const std::uint64_t next = unreached_.empty() ? present_ : unreached_.front().history;
+    begin_history(newest_.in(next));
+    begin_volume(Kind::entries, next, newest_);
+  }
+}
+
+void Trail::enter() {
+  MutexLock lock(mutex_);
+  for (EndedHistory& ended : unreached_) ended.last = newest_;
+  pass_ended_histories();
+  const TrailPosition position = newest_.in(present_);
+  lock.unlock();
+  continue_at(position);
+}
 
 void Trail::continue_at(TrailPosition position) {
   const MutexLock lock(mutex_);
@@ -187,10 +188,15 @@ void Trail::add(const Entry& entry) {
   append(mark, entry.time, options_.keep_none() ? Bytes() : packer_.finish());
 }
 
-// With no entry, the trail begins afresh after the mark.
 void Trail::append(Mark mark, WallTime time, Bytes entry) {
   const MutexLock lock(mutex_);
   if (mark <= newest_) return;
+  fill(mark, time, entry);
+  pass_ended_histories();
+}
+
+// With no entry, the trail begins afresh after the mark.
+void Trail::fill(Mark mark, WallTime time, Bytes entry) {
   if (entry.empty()) {
     newest_ = mark;
     if (!is_last_unused()) discard_unsaved();

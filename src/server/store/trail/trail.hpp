@@ -1,6 +1,9 @@
 #pragma once
+#include <deque>
+
 #include "model/redo.hpp"
 #include "store/accounts.hpp"
+#include "store/history_changes.hpp"
 #include "store/options.hpp"
 #include "store/progress.hpp"
 #include "store/state/page_owners.hpp"
@@ -14,8 +17,7 @@ using storage::Progress;
 // member derives it from its own log. docs/internals/trail.md has the design.
 //
 // 1. An entry is added in memory before any state has its commit, and before that can be folded.
-// 2. The entries are saved before a checkpoint lets their log go. Only a full disk prevents that,
-//    and what a restart then loses shows as a gap.
+// 2. The entries are saved before a checkpoint lets their log go. On a full disk, the log stays.
 // 3. Each start begins a volume at the replay point. That overrides whatever earlier volumes have
 //    past it, so nothing that a crash may have torn is ever needed.
 // 4. An entry keeps its position for good. A new history begins after the last one that was kept.
@@ -33,15 +35,15 @@ class Trail {
   Trail(Disk& disk, const TrailOptions& options) : disk_(disk), options_(options) {}
   Trail(const Trail&) = delete;
   Trail& operator=(const Trail&) = delete;
-  ~Trail();
+  ~Trail() = default;
 
-  // Before open(). See AsMember::unsaved_trail.
-  void share_unsaved(std::shared_ptr<Shelf> shared) { shared_ = std::move(shared); }
-  // Finds the files, and changes none. Entries up to `replayed` will not be added again. If the
-  // folder has just been `adopted`, all of its log is of the earlier history, and stays so.
-  void open(std::uint64_t history, Mark replayed, bool adopted = false);
-  // Once that log has been replayed: what follows is of this history.
-  void enter(std::uint64_t history);
+  // Finds the files, and changes none. Entries up to `replayed` will not be added again, and later
+  // ones may belong to histories that have `ended`. If the folder has just been `adopted`, all of
+  // its log does.
+  void open(std::uint64_t history, Mark replayed, std::span<const EndedHistory> ended = {},
+            bool adopted = false);
+  // Once that log has been replayed: what follows is of the present history.
+  void enter();
   // For a restore, in place of open(): the next entry follows this position. A later one of the
   // same history leaves a gap.
   void continue_at(TrailPosition position);
@@ -53,11 +55,16 @@ class Trail {
   void add(const AccountRecord& record);
   void add(const Entry& entry);
 
-  // The next four throw DiskError if a write fails. The first makes all entries durable, or says
-  // that the disk has no room.
+  // Saving, trimming and indexing throw DiskError if a write fails. This makes all entries durable,
+  // or says that the disk has no room.
   bool save();
   // The same, if enough are waiting.
   [[nodiscard]] Progress save_if_due();
+  // Whether the last of those failed.
+  [[nodiscard]] bool lacks_room() const { return lacks_room_; }
+  // How much is unsaved, as a share of the most that memory should keep.
+  [[nodiscard]] double backlog() const;
+  [[nodiscard]] bool has_unsaved() const;
   // Removes a volume that has passed the limits, and the files that nothing needs.
   [[nodiscard]] Progress trim();
   [[nodiscard]] Progress index_some();
@@ -73,15 +80,22 @@ class Trail {
 
  private:
   using Kind = VolumeName::Kind;
+  // What the last save that failed has shown.
+  struct Shortage {
+    std::uint64_t lacked = 0;
+    std::uint64_t free = 0;
+    Time retry_at;
+  };
 
   void find_files();
-  void take_unsaved(std::uint64_t history, Mark replayed) STRAKE_REQUIRES(mutex_);
+  void pass_ended_histories() STRAKE_REQUIRES(mutex_);
   void shelve(Volume volume) STRAKE_REQUIRES(mutex_);
   void begin_volume(Kind kind, std::uint64_t history, Mark after) STRAKE_REQUIRES(mutex_);
   void begin_history(TrailPosition position) STRAKE_REQUIRES(mutex_);
   void discard(const Volume& volume) STRAKE_REQUIRES(mutex_);
   void discard_unsaved() STRAKE_REQUIRES(mutex_);
   void append(Mark mark, WallTime time, Bytes entry);
+  void fill(Mark mark, WallTime time, Bytes entry) STRAKE_REQUIRES(mutex_);
   [[nodiscard]] bool is_last_unused() const STRAKE_REQUIRES(mutex_) {
     return volumes_.back().blocks() == 0 && filling_.empty();
   }
@@ -102,18 +116,21 @@ class Trail {
 
   Disk& disk_;
   TrailOptions options_;
-  std::shared_ptr<Shelf> shared_;
 
-  EntryPacker packer_;                 // For the thread that adds.
-  std::optional<Time> retry_save_at_;  // For the one that saves, after a lack of room.
+  EntryPacker packer_;                                        // For the thread that adds.
+  Shortage shortage_;                                         // For the one that saves.
   std::optional<std::pair<WallTime, Time>> last_clock_step_;  // Likewise. A start counts as one.
   std::optional<IndexMerger> merger_;  // These two are for the one that indexes.
   Time retry_index_at_ = Time::min();
   std::atomic<bool> may_need_indexing_ = true;
+  std::atomic<bool> lacks_room_ = false;
 
   mutable Mutex mutex_;
   std::vector<Volume> volumes_ STRAKE_GUARDED_BY(mutex_);  // Entries go to the last.
   Mark newest_ STRAKE_GUARDED_BY(mutex_);
+  // The histories whose ends the replay has yet to reach, and the one that follows them.
+  std::deque<EndedHistory> unreached_ STRAKE_GUARDED_BY(mutex_);
+  std::uint64_t present_ STRAKE_GUARDED_BY(mutex_) = 0;
   // The block that is being filled.
   std::vector<std::byte> filling_ STRAKE_GUARDED_BY(mutex_);
   Mark filling_after_ STRAKE_GUARDED_BY(mutex_);

@@ -28,19 +28,22 @@ bool Trail::save() {
   std::vector<Volume> waiting;
   std::ranges::copy_if(volumes_, std::back_inserter(waiting), needs_saving);
   lock.unlock();
-  // Those that part two histories are empty, and are made even if an earlier one has no room.
-  bool all_saved = true;
-  for (const Volume& volume : waiting) all_saved &= save(volume);
-  if (all_saved) {
-    retry_save_at_.reset();
-    return true;
-  }
-  retry_save_at_ = disk_.steady_now() + trail_retry_period;
-  lock.lock();
-  if (unsaved_bytes() > options_.most_unsaved_bytes) {
-    discard_unsaved();
-  }
+  // In order, since a start makes only what follows the last file.
+  lacks_room_ = !std::ranges::all_of(waiting, [this](const Volume& it) { return save(it); });
+  if (!lacks_room_) return true;
+  shortage_.free = disk_.free_bytes(trail_folder);
+  shortage_.retry_at = disk_.steady_now() + trail_retry_period;
   return false;
+}
+
+double Trail::backlog() const {
+  const MutexLock lock(mutex_);
+  return static_cast<double>(unsaved_bytes()) / options_.most_unsaved_bytes;
+}
+
+bool Trail::has_unsaved() const {
+  const MutexLock lock(mutex_);
+  return !filling_.empty() || std::ranges::any_of(volumes_, needs_saving);
 }
 
 bool Trail::save(const Volume& volume) {
@@ -55,14 +58,15 @@ bool Trail::save(const Volume& volume) {
       saved = 0;
     }
     const MutexLock lock(mutex_);
-    const bool has_reserved = name.number == 0 && volume.reserved_number != 0;
-    name.number = has_reserved ? volume.reserved_number : ++last_number_;
-    if (Volume* own = find(volume.name.id)) own->reserved_number = name.number;
+    name.number = ++last_number_;
   }
   // Room is taken ahead, so that the entries in memory can be saved when the disk fills.
   const std::uint64_t size = (saved + volume.unsaved.size()) * block_size;
   if (is_new) file = storage::create_reserved(disk_, name.text(), size);
-  if (!file || !file->reserve(size)) return false;
+  if (!file || !file->reserve(size)) {
+    shortage_.lacked = storage::excess(size, file ? file->size() : 0);
+    return false;
+  }
   const std::uint64_t ample =
       storage::round_up(size, options_.write_bytes) + 2 * options_.write_bytes;
   if (size > 0 && storage::excess(ample, file->size()) < disk_.free_bytes(trail_folder)) {
@@ -86,8 +90,11 @@ bool Trail::save(const Volume& volume) {
 }
 
 Progress Trail::save_if_due() {
-  if (retry_save_at_) {
-    if (disk_.steady_now() < *retry_save_at_) return Progress::none;
+  if (lacks_room_) {
+    // Each try ends a block, so none is made that must fail.
+    const std::uint64_t free = disk_.free_bytes(trail_folder);
+    const bool is_worth_trying = free > shortage_.free || disk_.steady_now() >= shortage_.retry_at;
+    if (has_unsaved() && (free < shortage_.lacked || !is_worth_trying)) return Progress::none;
   } else {
     const MutexLock lock(mutex_);
     const bool lacks_file = volumes_.back().name.number == 0 && !is_last_unused();

@@ -48,7 +48,6 @@ struct Volume {
   BlockNumber saved = 0;  // In its file. Any that a crash left unwritten count too.
   std::vector<Block> unsaved{};
   std::vector<std::shared_ptr<Index>> indexes{};  // Of its first stretches, in order.
-  std::uint64_t reserved_number = 0;  // For its file, so that later ones need not wait for that.
 
   [[nodiscard]] BlockNumber blocks() const {
     return saved + static_cast<BlockNumber>(unsaved.size());
