@@ -84,7 +84,9 @@ bool Maintenance::step() {
   // This reads every slab, so it may meet a slow sector, and must not count as work on space.
   const bool warmed = warming_.take([&] { return cleaner_.warm(); }) == Progress::some;
   const bool eager = space_.wants_room();
-  const bool indexed = !eager && !soon_short() && !gives_way() && indexing_trail_.take([&] {
+  // An index is only a hint, and must not take the room that the pages need.
+  const bool has_room = !soon_short() && !space_.short_after(options_.trail.bytes_per_volume() / 4);
+  const bool indexed = !eager && has_room && !gives_way() && indexing_trail_.take([&] {
     return contents_.trail.index_some();
   }) == Progress::some;
   const bool alone = ++stepping_ == 1;
