@@ -100,6 +100,15 @@ TEST_F(LargeViews, ArePassedByTheirConnectionsOtherWork) {
   EXPECT_THAT(socket->answered, ElementsAre(3, 4, 5, 1, 2));
 }
 
+TEST_F(LargeViews, KeepTheirPlaceAmongTheirConnectionsOtherViews) {
+  socket->is_full = true;
+  begin_view(fetch_of(1, 100, 128));
+  for (Key key = 2; key <= 4; ++key) begin_view(fetch_of(key, 100, 1));
+  socket->is_full = false;
+  give_spare_time();
+  EXPECT_THAT(socket->answered, ElementsAre(1, 2, 3, 4));
+}
+
 TEST_F(LargeViews, WaitForRoomOnTheLinkAndSaySo) {
   socket->is_full = true;
   begin_view(fetch_of(1, 100, 128));

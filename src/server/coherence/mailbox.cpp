@@ -74,18 +74,14 @@ void Mailbox::note_heartbeat(Time heard) {
   heard_ = std::max(heard_, heard);
 }
 
-Mailbox::Outlook Mailbox::look(bool take_pending_reply) {
+Mailbox::Outlook Mailbox::look(bool take_pending_reply, const std::function<bool()>& puts_off) {
   const Latched latched(latch_);
-  Outlook outlook{
-      .closed = closed_, .urgent = is_urgent(), .large_view_waits = !large_replies_.empty()};
-  if (take_pending_reply && !pending_replies_.empty())
-    outlook.pending_reply = pending_replies_.pop();
+  Outlook outlook{.closed = closed_, .urgent = is_urgent()};
+  if (take_pending_reply && !pending_replies_.empty()) {
+    outlook.pending_reply =
+        pending_replies_.pop(pending_replies_.next_is_of_large_view() && puts_off());
+  }
   return outlook;
-}
-
-std::optional<PendingReply> Mailbox::take_large_reply() {
-  const Latched latched(latch_);
-  return large_replies_.empty() ? std::nullopt : std::optional(large_replies_.pop());
 }
 
 bool Mailbox::is_urgent() const {
@@ -143,7 +139,7 @@ void Mailbox::post(PendingReply pending_reply) {
         fetch.pages, [](const protocol::PageRequest& page) { return !page.base; });
     pending_reply.of_large_view = fetch.bulk || view->new_pages > most_pages_of_a_small_view;
   }
-  (pending_reply.of_large_view ? large_replies_ : pending_replies_).push(std::move(pending_reply));
+  pending_replies_.push(std::move(pending_reply));
 }
 
 void Mailbox::post(protocol::Loss loss) {
@@ -253,14 +249,12 @@ bool Mailbox::has_unsent_recall() const {
 
 std::size_t Mailbox::waiting_bytes() const {
   const Latched latched(latch_);
-  return pending_replies_.weight() + large_replies_.weight();
+  return pending_replies_.weight();
 }
 
 MessageNumber Mailbox::first_waiting() const {
   const Latched latched(latch_);
-  const MessageNumber one = pending_replies_.first_request();
-  const MessageNumber other = large_replies_.first_request();
-  return one == 0 || other == 0 ? std::max(one, other) : std::min(one, other);
+  return pending_replies_.first_request();
 }
 
 void Mailbox::set_rights(std::shared_ptr<const core::Rights> rights) {
@@ -362,7 +356,6 @@ void Mailbox::drop_all() {
   changes_.clear();
   answers_.clear();
   pending_replies_.clear();
-  large_replies_.clear();
   views_.clear();
 }
 

@@ -87,7 +87,6 @@ class Mailbox {
   struct Outlook {
     bool closed = false;
     bool urgent = false;  // Whether a message is due even without pages.
-    bool large_view_waits = false;
     std::optional<PendingReply> pending_reply;
   };
 
@@ -100,11 +99,10 @@ class Mailbox {
   // P4: the client was alive, and heard from the server, at `heard`. From the first call on,
   // nothing else renews its session's lease: a message may have been on its way for any time.
   void note_heartbeat(Time heard);
-  // Gives the next pending reply only if `take_pending_reply`, and never a large view's.
-  [[nodiscard]] Outlook look(bool take_pending_reply);
-  // A view is *large* while it scans, and once it has asked for more new pages than a reply holds.
-  // It holds no locks, so its replies can give way to all else.
-  [[nodiscard]] std::optional<PendingReply> take_large_reply();
+  // Gives the next pending reply only if `take_pending_reply`. A view is *large* while it scans,
+  // and once it has asked for more new pages than a reply holds. It has no locks, so its replies
+  // can wait: if one is next, others pass it so long as `puts_off()`.
+  [[nodiscard]] Outlook look(bool take_pending_reply, const std::function<bool()>& puts_off);
   // The next message, which must then be sent. It will also answer `pending_replies`.
   [[nodiscard]] std::optional<protocol::ServerMessage> compose(std::size_t pending_replies,
                                                                RedoWish& wish);
@@ -195,7 +193,6 @@ class Mailbox {
   protocol::Notices notices_ STRAKE_GUARDED_BY(latch_);  // But for changes.
   std::vector<protocol::Answer> answers_ STRAKE_GUARDED_BY(latch_);
   PendingReplyQueue pending_replies_ STRAKE_GUARDED_BY(latch_);
-  PendingReplyQueue large_replies_ STRAKE_GUARDED_BY(latch_);
   SmallMap<Key, View, 2> views_ STRAKE_GUARDED_BY(latch_);
   std::shared_ptr<const core::Rights> rights_ STRAKE_GUARDED_BY(latch_);
 

@@ -37,13 +37,20 @@ class PendingReplyQueue {
                     std::move(pending_reply));
   }
 
-  [[nodiscard]] PendingReply pop() {
-    Queued& first = queued_.front();
-    weight_ -= first.pending_reply.weight;
+  [[nodiscard]] bool next_is_of_large_view() const {
+    return queued_.front().pending_reply.of_large_view;
+  }
+  // Those that it passes keep their places.
+  [[nodiscard]] std::optional<PendingReply> pop(bool passes_large_views = false) {
+    const auto first = std::ranges::find_if(queued_, [&](const Queued& queued) {
+      return !passes_large_views || !queued.pending_reply.of_large_view;
+    });
+    if (first == queued_.end()) return std::nullopt;
+    weight_ -= first->pending_reply.weight;
     // Newcomers join the next round, so they cannot starve the rest.
-    round_ = std::max(round_, first.round + 1);
-    PendingReply pending_reply = std::move(first.pending_reply);
-    queued_.pop_front();
+    round_ = std::max(round_, first->round + 1);
+    std::optional pending_reply = std::move(first->pending_reply);
+    queued_.erase(first);
     return pending_reply;
   }
 

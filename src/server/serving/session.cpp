@@ -59,7 +59,7 @@ void Session::hold_view(PendingReply pending_reply) {
 
 bool Session::start_held_view() {
   if (held_views_.empty()) return false;
-  holder_->mailbox.post(held_views_.pop());
+  holder_->mailbox.post(held_views_.pop().value());
   respond();
   holds_views_ = !held_views_.empty();
   return holds_views_;
@@ -78,10 +78,9 @@ std::optional<PendingReply> Session::next_pending_reply() {
   coherence::Mailbox& mailbox = holder_->mailbox;
   const bool congested =
       pending_replies_ < most_pending_replies && transport_->congested(pending_replies_);
-  const bool may_build = pending_replies_ < most_pending_replies && !congested;
-  auto [closed, urgent, large_view_waits, pending_reply] = mailbox.look(may_build);
-  if (may_build && large_view_waits && !pending_reply && !transport_->puts_off_large_reply())
-    pending_reply = mailbox.take_large_reply();
+  auto [closed, urgent, pending_reply] =
+      mailbox.look(pending_replies_ < most_pending_replies && !congested,
+                   [&transport = *transport_] { return transport.puts_off_large_reply(); });
   if (closed) {
     auto [last, farewell] = mailbox.take_parting();
     // Later messages may have been skipped, and the notices that they called for have been dropped.

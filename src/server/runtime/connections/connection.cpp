@@ -127,13 +127,13 @@ bool Connection::puts_off_large_reply() {
 }
 
 void Connection::build_large_replies() {
-  const auto allow = [this](std::size_t replies) {
-    const Latched hold(latch_);
-    large_replies_left_ = replies;
-  };
-  allow(messages_per_turn);
+  latch_.lock();
+  large_replies_left_ = messages_per_turn;
+  latch_.unlock();
   host_.use_service([this] { respond(); });
-  allow(0);
+  const Latched hold(latch_);
+  // If its other replies have filled the link, it keeps its turn until there is room.
+  large_replies_left_ = large_replies_left_ == messages_per_turn ? 1 : 0;
 }
 
 void Connection::wake() {
