@@ -32,7 +32,8 @@ class Ledger {
   // known to have made the same version.
   void record(RunNumber run, Mark mark);
 
-  // The times under which acknowledged edits of `keys` are in the index of edits.
+  // The times under which acknowledged edits are in the index of edits of `keys`, or in that of
+  // serial numbers of `reissue`.
   void note_entry(std::uint64_t time);
   [[nodiscard]] std::uint64_t newest_entry() const { return entry_totals_->newest.get(); }
   [[nodiscard]] std::vector<std::uint64_t> entries() const;

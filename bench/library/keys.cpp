@@ -206,34 +206,17 @@ std::string name_of_part(RunNumber run, std::uint32_t slot) {
 
 void name_parts(const Loading& loading, std::span<const ObjectId> assemblies,
                 std::span<const ObjectId> parts) {
-  constexpr std::uint32_t runs_per_commit = 1000;
-  const std::uint32_t runs = loading.shape.runs();
-  IndexId names{};
-  const auto name_runs = [&](Transaction& transaction, RunNumber first, RunNumber end) {
-    for (RunNumber run = first; run < end; ++run) {
-      for (std::uint32_t slot = 0; slot < run_parts; ++slot) {
-        transaction.bind(names, name_of_part(run, slot),
-                         parts[std::size_t{run} * run_parts + slot]);
-      }
-    }
-  };
-  // In an empty index, all connections would fill the same leaf, and overrule each other until they
-  // timed out. So the transaction that creates it gives each range several leaves to start from.
-  const auto seeded =
-      static_cast<std::uint32_t>(std::max<std::size_t>(8000 / loading.connections, 100));
   Database::connect(loading.url).update([&](Transaction& transaction) {
     const IndexId edits = transaction.create_index(loading.prefix + edits_index);
     for (RunNumber run = 0; run < newest_entries; ++run) {
       transaction.bind(edits, EditEntry{run + 1, run}.key(), assemblies[run]);
     }
-    names = transaction.create_index(loading.prefix + names_index);
-    for (std::size_t connection = 0; connection < loading.connections; ++connection) {
-      const RunNumber first = loading.range_start(runs, connection);
-      name_runs(transaction, first,
-                std::min(first + seeded, loading.range_start(runs, connection + 1)));
-    }
   });
-  loading.in_stretches(runs, runs_per_commit, name_runs, seeded);
+  loading.fill_index(names_index, [&](Transaction& transaction, IndexId names, std::size_t at) {
+    const auto run = static_cast<RunNumber>(at / run_parts);
+    transaction.bind(names, name_of_part(run, static_cast<std::uint32_t>(at % run_parts)),
+                     parts[at]);
+  });
 }
 
 std::unique_ptr<Connection> connect_keys(const std::string& url, const SharedVessel::Ids& vessel,

@@ -7,6 +7,7 @@
 
 #include "bench/library/keys.hpp"
 #include "bench/library/refit.hpp"
+#include "bench/library/reissue.hpp"
 #include "bench/library/spatial.hpp"
 #include "bench/library/tangle.hpp"
 #include "bench/work/parallel.hpp"
@@ -87,7 +88,7 @@ std::vector<ObjectId> leaves(View& view, const std::vector<ObjectId>& roots) {
 struct Loaded {
   std::vector<ObjectId> assemblies;
   std::vector<ObjectId> links;  // In `tangle`, from the first run after the catalogue.
-  std::vector<ObjectId> parts;  // In `keys`, all of each run's.
+  std::vector<ObjectId> parts;  // In `keys` and `reissue`, all of each run's.
 };
 
 // Creates consecutive runs with their objects interleaved.
@@ -222,6 +223,30 @@ ObjectId object_in(Database& database, Model model, std::string_view name) {
 
 std::string index_key(RunNumber run) { return fmt::format("A{:09}", run); }
 
+void Loading::fill_index(
+    std::string_view name,
+    const std::function<void(Transaction&, IndexId, std::size_t)>& bind) const {
+  constexpr std::uint32_t runs_per_commit = 1000;
+  const std::uint32_t runs = shape.runs();
+  IndexId index{};
+  const auto bind_runs = [&](Transaction& transaction, RunNumber first, RunNumber end) {
+    for (auto at = std::size_t{first} * run_parts; at < std::size_t{end} * run_parts; ++at) {
+      bind(transaction, index, at);
+    }
+  };
+  // In an empty index, all connections would fill the same leaf, and overrule each other until they
+  // timed out. So the transaction that creates it gives each range several leaves to start from.
+  const auto seeded = static_cast<std::uint32_t>(std::max<std::size_t>(8000 / connections, 100));
+  Database::connect(url).update([&](Transaction& transaction) {
+    index = transaction.create_index(prefix + std::string(name));
+    for (std::size_t connection = 0; connection < connections; ++connection) {
+      const RunNumber first = range_start(runs, connection);
+      bind_runs(transaction, first, std::min(first + seeded, range_start(runs, connection + 1)));
+    }
+  });
+  in_stretches(runs, runs_per_commit, bind_runs, seeded);
+}
+
 Vessel Vessel::read(Database& database, Model model) {
   return database.view([&](View& view) {
     const auto root = find_root(view, model);
@@ -272,7 +297,9 @@ bool load_vessel(const std::string& url, Model model, Shape shape, std::size_t c
   Loaded loaded;
   loaded.assemblies.resize(shape.runs());
   if (model == Model::tangle) loaded.links.resize(shape.links());
-  if (model == Model::keys) loaded.parts.resize(std::size_t{shape.runs()} * run_parts);
+  if (model == Model::keys || model == Model::reissue) {
+    loaded.parts.resize(std::size_t{shape.runs()} * run_parts);
+  }
   Dealer dealer(blocks.size());
   in_parallel(connections, [&](std::size_t) {
     Database own = Database::connect(url, {.cache_bytes = loader_cache_bytes});
@@ -286,6 +313,7 @@ bool load_vessel(const std::string& url, Model model, Shape shape, std::size_t c
   if (model == Model::keys) name_parts(loading, loaded.assemblies, loaded.parts);
   if (model == Model::tangle) join_chains(loading, loaded.links);
   if (model == Model::refit) build_spools(loading);
+  if (model == Model::reissue) index_parts(loading, loaded.parts);
 
   database.update([&](Transaction& transaction) {
     const FileId file = transaction.create_file(file_name(root, "root"));

@@ -12,8 +12,8 @@
 // assemblies and to the blocks, and each block through more groups to its assemblies.
 //
 // The other models have their profiles' names. In that of `share`, the runs outside the catalogue
-// are interleaved, and their assemblies are in an index. spatial.hpp, keys.hpp, tangle.hpp and
-// refit.hpp say what theirs add.
+// are interleaved, and their assemblies are in an index. spatial.hpp, keys.hpp, tangle.hpp,
+// refit.hpp and reissue.hpp say what theirs add.
 namespace strake::bench {
 
 // What is learnt by following those links. Assemblies are never erased.
@@ -50,6 +50,9 @@ struct Loading {
       std::uint32_t count, std::uint32_t each,
       const std::function<void(Transaction&, std::uint32_t first, std::uint32_t end)>& body,
       std::uint32_t skipped = 0) const;
+  // Creates an index with a key for each part. `bind` adds the one with that rank among the keys.
+  void fill_index(std::string_view name,
+                  const std::function<void(Transaction&, IndexId, std::size_t)>& bind) const;
 };
 
 // What a loaded model has under its prefix and `name`. These throw WrongAnswer if it is gone.

@@ -3,6 +3,7 @@
 #include "bench/check/engineer.hpp"
 #include "bench/library/keys.hpp"
 #include "bench/library/refit.hpp"
+#include "bench/library/reissue.hpp"
 #include "bench/library/spatial.hpp"
 #include "bench/library/tangle.hpp"
 #include "bench/library/vessel_connection.hpp"
@@ -44,6 +45,7 @@ std::unique_ptr<Connection> connect_to(Model model, const std::string& url,
     case Model::keys: return connect_keys(url, vessel, ledger);
     case Model::tangle: return connect_tangle(url, vessel, ledger);
     case Model::refit: return connect_refit(url, vessel, ledger);
+    case Model::reissue: return connect_reissue(url, vessel, ledger);
     default: return std::make_unique<VesselConnection>(url, vessel, model);
   }
 }

@@ -7,7 +7,8 @@
 namespace strake::bench {
 
 const char* name_of(Model model) {
-  static constexpr std::array names{"yard", "share", "roam", "spatial", "keys", "tangle", "refit"};
+  static constexpr std::array names{"yard", "share",  "roam",  "spatial",
+                                    "keys", "tangle", "refit", "reissue"};
   return names.at(static_cast<std::size_t>(model));
 }
 

@@ -8,7 +8,7 @@
 namespace strake::bench {
 
 // Each is named after a profile that runs on it. One database can hold them all.
-enum class Model : std::uint8_t { yard, share, roam, spatial, keys, tangle, refit };
+enum class Model : std::uint8_t { yard, share, roam, spatial, keys, tangle, refit, reissue };
 [[nodiscard]] const char* name_of(Model model);
 
 // In the model of `share`, this many consecutive runs have their objects interleaved.

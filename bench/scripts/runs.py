@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from servers import PEERS, pinned
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
+SHARING_PROFILES = ("roam", "spatial", "keys", "tangle", "refit", "review", "reissue")
 SERVER_CORES = 8
 OTHER_SERIES = ["quiet_write", "thinker", "large_save", "far_view", "far_edit", "news"]
 OTHER_SERIES += ["sleeper", "near_nap", "opening"]
@@ -49,7 +50,7 @@ def share_cores(options):
 
 def within_limits(result):
     """The limits for headroom."""
-    shares_areas = result["profile"] in ("roam", "spatial", "keys", "tangle", "refit", "review")
+    shares_areas = result["profile"] in SHARING_PROFILES
     return (
         result["failed"] == result["wrong_answers"] == 0
         and result["view"]["p99_ms"] <= (10 if shares_areas else 5)

@@ -161,7 +161,10 @@ std::uint32_t Planner::draw_length(std::uint32_t fewest_objects) {
 
 RunNumber Planner::draw_at(std::uint64_t home) {
   if (territory_.workload().uniform) return random_.below(territory_.shape().runs());
-  return territory_.home_run(home, random_.below(territory_.home_runs()));
+  std::uint32_t place = random_.below(territory_.home_runs());
+  // The first tenth of a home then gets a third of the work.
+  if (territory_.workload().profile == Profile::reissue) place = random_.below(place + 1);
+  return territory_.home_run(home, place);
 }
 
 std::uint64_t Planner::teammate_home() {

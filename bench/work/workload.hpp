@@ -30,10 +30,12 @@ enum class Profile : std::uint8_t {
   keys,
   tangle,
   refit,
-  review
+  review,
+  reissue
 };
-inline constexpr std::array profile_names{"yard", "storm",   "stall", "morning", "shift", "share",
-                                          "roam", "spatial", "keys",  "tangle",  "refit", "review"};
+inline constexpr std::array profile_names{"yard",  "storm",  "stall",   "morning", "shift",
+                                          "share", "roam",   "spatial", "keys",    "tangle",
+                                          "refit", "review", "reissue"};
 
 [[nodiscard]] inline const char* name_of(Profile profile) {
   return profile_names.at(static_cast<std::size_t>(profile));
@@ -47,6 +49,7 @@ inline constexpr std::array profile_names{"yard", "storm",   "stall", "morning",
     case Profile::keys: return Model::keys;
     case Profile::tangle: return Model::tangle;
     case Profile::refit: return Model::refit;
+    case Profile::reissue: return Model::reissue;
     default: return Model::yard;
   }
 }

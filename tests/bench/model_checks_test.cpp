@@ -6,6 +6,7 @@
 
 #include "bench/hot/totals.hpp"
 #include "bench/library/keys.hpp"
+#include "bench/library/reissue.hpp"
 #include "bench/library/vessel_target.hpp"
 #include "bench/work/planner.hpp"
 #include "support/server_process.hpp"
@@ -133,7 +134,8 @@ TEST_P(RunChecks, CatchALostEditAndEachLostWrite) {
 
 INSTANTIATE_TEST_SUITE_P(Of, RunChecks,
                          testing::Values(Profile::yard, Profile::share, Profile::spatial,
-                                         Profile::keys, Profile::tangle, Profile::review),
+                                         Profile::keys, Profile::tangle, Profile::review,
+                                         Profile::reissue),
                          [](const auto& test) { return name_of(test.param); });
 
 TEST(SpatialChecks, CatchALostWriteAtEachLevel) {
@@ -269,6 +271,45 @@ TEST(RefitChecks, CatchALostEraseALostCreateAndALostKey) {
   const std::string key = index_key(planted.plan.spool.value());
   plant([&](Transaction& transaction) { transaction.unbind(index, key); });
   EXPECT_THAT([&] { planted.view(); }, is_caught("lost a spool"));
+}
+
+// Views draw what they search for, so it takes several to come upon one key.
+void view_often(Planted& planted) {
+  for (int view = 0; view < 3000; ++view) {
+    ++planted.plan.seed;
+    planted.view();
+  }
+}
+
+TEST(ReissueChecks, CatchALostBindAndALostUnbindInEachIndex) {
+  Planted planted(Profile::reissue, Job::edit);
+  planted.plan.runs.resize(planted.plan.changes.back().index + 1);
+  for (const PartIndex which : part_indexes) {
+    SCOPED_TRACE(name_of(which));
+    const IndexId index = planted.index(name_of(which));
+    auto unbound = planted.bindings(index);
+    planted.edit();
+    planted.audit();
+    auto bound = planted.bindings(index);
+    std::erase_if(bound, [&](const auto& key) { return unbound.erase(key.first) > 0; });
+    ASSERT_GE(bound.size(), runs_per_edit);
+    ASSERT_EQ(unbound.size(), bound.size());
+
+    const auto plant = [&](auto fault) { planted.database.update(fault); };
+    const auto& lost = *bound.rbegin();
+    plant([&](Transaction& transaction) { transaction.unbind(index, lost.first); });
+    EXPECT_THAT([&] { planted.audit(); }, is_caught("does not lead to it"));
+    if (which == PartIndex::name || which == PartIndex::serial) {
+      EXPECT_THAT([&] { view_often(planted); }, is_caught());
+    }
+    plant([&](Transaction& transaction) { transaction.bind(index, lost.first, lost.second); });
+
+    const auto& left = *unbound.begin();
+    plant([&](Transaction& transaction) { transaction.bind(index, left.first, left.second); });
+    EXPECT_THAT([&] { planted.audit(); }, is_caught("keys for"));
+    plant([&](Transaction& transaction) { transaction.unbind(index, left.first); });
+  }
+  view_often(planted);
 }
 
 // A server can follow a link only if some object holds an id as it is.

@@ -184,7 +184,7 @@ TEST_P(ProgramWith, RunsItsModelBesideThatOfYard) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, ProgramWith,
-                         testing::Values("share", "roam", "spatial", "keys", "tangle"),
+                         testing::Values("share", "roam", "spatial", "keys", "tangle", "reissue"),
                          [](const auto& test) { return test.param; });
 
 TEST_F(Program, RefusesAVariantThatIsNotForRoam) {
