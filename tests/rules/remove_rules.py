@@ -17,7 +17,7 @@ import tomllib
 
 HERE = Path(__file__).resolve().parent
 RULES = [f"S{n}" for n in range(1, 8)] + [f"N{n}" for n in range(1, 20)]
-RULES += ["K1", "K2", "V1", "V2", "V3"] + [f"C{n}" for n in (4, 6, *range(9, 15))]
+RULES += ["K1", "K2", "K3", "V1", "V2", "V3"] + [f"C{n}" for n in (4, 6, *range(9, 15))]
 
 
 def without(removal, source):

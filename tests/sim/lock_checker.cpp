@@ -39,6 +39,14 @@ bool adds_any(const PageRedo& redo, const std::set<tree::KeyPrint>& keys) {
   return false;
 }
 
+// K3: whether these are the only pages where the key can be.
+bool settles(const protocol::PageReply& leaf, const protocol::PageReply& donor, tree::Key key) {
+  const auto stored = leaf.content.whole() ? leaf.content.find(tree::header_serial) : std::nullopt;
+  if (!stored || stored->kind != Kind::internal) return false;
+  const auto header = tree::LeafHeader::parse(stored->bytes);
+  return header.bounds.covers(key) && (header.donor == 0 || header.donor == donor.page);
+}
+
 }  // namespace
 
 void LockChecker::on_message(core::SessionId session, const protocol::ClientMessage& message) {
@@ -54,6 +62,8 @@ void LockChecker::on_message(core::SessionId session, const protocol::ClientMess
   if (const auto* fetch = std::get_if<protocol::Fetch>(&message.request)) {
     Fetch& asked = client.unanswered[client.sent] = {fetch->key};
     for (const protocol::PageRequest& page : fetch->pages) asked.objects.push_back(page.objects);
+    if (fetch->descent && fetch->descent->locks_keys.value == true)
+      asked.locked_keys = fetch->descent;
   }
   if (const auto* commit = std::get_if<protocol::Commit>(&message.request); commit && on_commit)
     on_commit(commit->sequence, locked_for(session, commit->key));
@@ -82,10 +92,19 @@ void LockChecker::on_message(core::SessionId session, const protocol::ServerMess
     const auto* reply = std::get_if<protocol::Pages>(&answer.reply);
     if (asked.empty() || reply == nullptr) continue;
     Reliance& reliance = updates_[{session, asked.mapped().key}];
+    const std::optional<protocol::Descent>& descent = asked.mapped().locked_keys;
     // The server may have chosen the pages.
     for (std::size_t i = 0; i < reply->pages.size(); ++i) {
       if (Remnant::is_denial(reply->pages[i].content)) continue;
-      reliance.read[reply->pages[i].page].add(asked.mapped().objects.at(i));
+      ObjectSet objects = asked.mapped().objects.at(i);
+      if (descent) objects.remove({tree::header_serial, tree::header_serial});
+      reliance.read[reply->pages[i].page].add(objects);
+    }
+    for (std::size_t i = 0; descent && i < descent->count(); ++i) {
+      const tree::Key key = descent->key_at(i);
+      const Serial bucket = tree::bucket_serial(descent->from, key);
+      if (settles(reply->pages.at(2 * i), reply->pages.at((2 * i) + 1), key))
+        reliance.absent.insert(tree::print_of(bucket, key));
     }
   }
 }

@@ -36,6 +36,7 @@ class LockChecker {
   };
   struct Fetch {
     protocol::Key key = 0;
+    std::optional<protocol::Descent> locked_keys;
     std::vector<ObjectSet> objects;
   };
   struct Client {

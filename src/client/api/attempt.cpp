@@ -35,7 +35,7 @@ Attempt::Attempt(std::shared_ptr<client::Client> client, const client::Inheritan
   work.participant().reword_with([&state = *open_](const protocol::Failure& failure) {
     return state.key_errors.reword(failure, state.work.sought_keys());
   });
-  work.participant().allow_trades();
+  work.participant().allow_trades(managed);
   work.participant().enclose(managed);
 }
 

@@ -90,8 +90,9 @@ void Cursor::load() {
   if (ahead_.empty() && leaves_ > 1 && tree_.work().is_view()) {
     ahead_ = tree_.read_leaves(start, order_, {from_, before_}, std::min(leaves_, most_ahead));
   }
-  ++leaves_;
+  const std::size_t fetched = tree_.work().fetched_bytes();
   auto [leaf, page] = tree_.whole_leaf(start, tidy_leaf(tree_, start), &ahead_);
+  if (leaves_++ == 0 && tree_.work().is_view()) tree_.work().note_search(tree_.root(), fetched);
   pages_ = {leaf.page, leaf.donor != 0 ? leaf.donor : leaf.page};
 
   // Sorting is most of a short scan's cost, so only what is wanted is gathered.

@@ -9,6 +9,7 @@ namespace strake::tree {
 struct Home {
   ObjectId bucket{};
   bool draining = false;
+  bool has_header = true;
 };
 
 // The keys that an update has added, and has yet to write into leaves. It has locked the absence of

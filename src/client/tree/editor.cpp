@@ -15,6 +15,9 @@ constexpr std::size_t urgent_leaf = spilled_leaf / 4;
 // Beyond this they all do, and not only the volunteers.
 constexpr std::size_t swollen_leaf = limits::spilled_page / 4;
 
+// Each split of a leaf that keys pour into holds up all its inserters, so it is split only at this.
+constexpr std::size_t poured_leaf = 2 * limits::page;
+
 // Whether an update may leave the leaf to upkeep, having added `own` of its bytes. Those who add a
 // few keys come in crowds, and would only defeat one another if they all tried to split it first.
 bool may_spill(std::size_t size, std::size_t own) {
@@ -89,7 +92,7 @@ void Editor::for_each_spot(const Tree& tree, std::span<const Item> items, bool p
   while (!items.empty()) {
     keys.resize(std::min(items.size(), limits::seeks_per_fetch));
     std::ranges::transform(items.first(keys.size()), keys.begin(), &Item::key);
-    if (keys.size() > 1) tree.prefetch(keys);
+    if (keys.size() > 1) tree.prefetch(keys, pinned ? Tree::Intent::place : intent());
     for (std::span<const Key> rest = keys; !rest.empty();) {
       tree.locate_some(rest, pinned ? Tree::Intent::place : intent(), spots);
       const std::uint64_t upheavals = upheavals_;
@@ -170,7 +173,7 @@ std::vector<RebalanceTask> Editor::tasks() const {
 
 void Editor::add(const Tree& tree, const Tree::Spot& spot, Item item) {
   if (spot.pinned) return put(tree, spot, item);
-  draft_.add(tree, item, {spot.bucket.id(), spot.draining});
+  draft_.add(tree, item, {spot.bucket.id(), spot.draining, spot.has_header});
   auto& [keys, bytes] = drafted_[page_of(spot.bucket.id())];
   ++keys;
   bytes += item.footprint();
@@ -208,9 +211,10 @@ void Editor::place(const Tree& tree, const Bounds& bounds) {
   std::vector<Item> displaced;
   const std::uint64_t upheavals = ++upheavals_;
   for (std::size_t i = 0; i < items.size(); ++i) {
-    const auto [id, draining] = homes[i];
+    const auto [id, draining, has_header] = homes[i];
     std::optional<Object> stored;
-    if (room_made && upheavals == upheavals_ && tree.work().pin_and_find(id, stored)) {
+    if (has_header && room_made && upheavals == upheavals_ &&
+        tree.work().pin_and_find(id, stored)) {
       const Bucket bucket(id, stored);
       place_at(items[i], {bucket, bucket.find(items[i].key), draining});
     } else {
@@ -257,6 +261,7 @@ void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item, bool room_
   gaps_.fill(tree.root(), item.key);
   spot.bucket.save(tree.work(), item.key, item.value);
   const PageId page = page_of(spot.bucket.id());
+  tree.work().routes().note_placed(tree.root(), serial_of(spot.bucket.id()), page);
   const std::size_t size = tree.work().page_size(page);
   const bool full = size > limits::page + (limits::page / 16);
   const std::size_t own = added_[page] += item.footprint();
@@ -266,7 +271,11 @@ void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item, bool room_
   if (!spills || (full && unshared_.contains(page))) {
     split_now(tree, item.key);
   } else if ((full || spot.draining) && volunteers(serial_of(spot.bucket.id()), item, size)) {
-    const bool busy = tree.work().has_locked_remotely(page);
+    const auto sighting = tree.work().routes().recall(tree.root(), item.key);
+    const bool splitting = tree.is_splitting();
+    // One that has filled the leaf by itself cannot count on others to come after it.
+    const bool busy = own <= limits::page / 2 && (sighting ? sighting->busy : splitting);
+    if (busy && (!full || (splitting && spot.draining && size < poured_leaf))) return;
     const bool urgent = size > urgent_leaf;
     tasks_[page] = {.root = tree.root(),
                     .key = std::string(item.key),

@@ -20,8 +20,20 @@ constexpr std::size_t many_tasks = 8;
 constexpr Duration longest_splitting_ahead = std::chrono::milliseconds(500);
 constexpr std::uint32_t retries_for_most_patience = 20;
 constexpr std::size_t merges_per_commit = 256;
+constexpr std::size_t new_leaf = 1;  // Any page that has a header is larger.
 // Some 500 short keys.
 constexpr std::size_t widest_scanned = limits::page * 3 / 2;
+
+// A new leaf has only one donor, so these are the cuts that need not wait for a drain.
+std::span<const Key> cuts_above(std::span<const Item> in_donor, std::span<const Key> cuts) {
+  if (in_donor.empty()) return cuts;
+  return {std::ranges::upper_bound(cuts, std::ranges::max(in_donor, {}, &Item::key).key),
+          cuts.end()};
+}
+
+RebalanceTask follow_up(const RebalanceTask& task, Key key) {
+  return {.root = task.root, .key = std::string(key), .is_new = true};
+}
 
 // A view reads the items, so that the update locks no more than it changes. Were it to lock a
 // whole leaf, it would deadlock with everyone who is adding to it.
@@ -52,9 +64,15 @@ class Round {
 
   void perform(RebalanceTask task) {
     const auto [leaf, page] = Tree(view_, task.root).whole_leaf(task.key, &read_);
+    if (task.recurs && leaf.page != task.crowded) return;  // Another has split it.
+    if (task.last_size != 0 && leaf.donor != 0 && page.size() > task.last_size) {
+      task.last_size = page.size();
+      return waiting_.push_back(task);
+    }
+    task.last_size = 0;
     Contents contents(view_, leaf, page);
     const std::vector<Key> cuts = cuts_for(task, leaf, contents);
-    if (leaf.donor == 0) find_heirs(task.root, leaf, page);
+    if (leaf.donor == 0) find_heirs(task, leaf, page);
     const bool may_merge = cuts.empty() && !task.is_new;
     if (leaf.donor == 0 && cuts.empty()) {
       if (may_merge) thin_out(task);
@@ -69,18 +87,29 @@ class Round {
 
     const Tree tree(update_, task.root);
     changed_ = true;
-    if (leaf.donor != 0) {
-      const Page donor = view_.read_page(leaf.donor);  // The items point into it.
-      std::vector<Item> left;
-      collect(donor, leaf.bounds, left);
+    const Page donor = leaf.donor != 0 ? view_.read_page(leaf.donor) : Page();
+    std::vector<Item> left;  // They point into it.
+    collect(donor, leaf.bounds, left);
+    const std::span<const Key> clear = cuts_above(left, cuts);
+    if (leaf.donor != 0 && (!task.recurs || clear.empty())) {
       drain(tree, leaf, left);
       if (!cuts.empty() || may_merge) next_.push_back(task);
-    } else {
-      divide(tree, leaf, cuts);
-      for (const Key cut : cuts)
-        next_.push_back({.root = task.root, .key = std::string(cut), .is_new = true});
+      return;
+    }
+    divide(tree, leaf, clear);
+    if (leaf.donor != 0) next_.push_back(follow_up(task, leaf.bounds.low));
+    for (const Key cut : clear) next_.push_back(follow_up(task, cut));
+    // Keys are pouring into the last leaf, whose drain would hold all their inserters up again.
+    if (task.recurs && task.key >= cuts.front() &&
+        (leaf.donor != 0 || contents.footprint() > overdue_leaf)) {
+      waiting_.push_back(std::move(next_.back()));
+      waiting_.back().last_size = new_leaf;
+      next_.pop_back();
     }
   }
+
+  // The tasks that are best left until their leaves stop growing.
+  [[nodiscard]] std::span<const RebalanceTask> waiting() const { return waiting_; }
 
   // Returns the tasks that follow from these.
   std::vector<RebalanceTask> commit() {
@@ -93,7 +122,9 @@ class Round {
   std::vector<Key> cuts_for(RebalanceTask& task, const Leaf& leaf, Contents& contents) {
     if (task.coming.empty() && contents.footprint() <= limits::page) return {};
     const std::span<const Item> items = contents.sorted();
-    if (task.coming.empty()) return choose_cuts(items, task.key);
+    if (task.coming.empty()) {
+      return task.recurs ? choose_cuts_in_groups(items, task.key) : choose_cuts(items, task.key);
+    }
     const auto end = std::ranges::partition_point(
         task.coming, [&](const Item& item) { return leaf.bounds.covers(item.key); });
     if (end != task.coming.end()) {
@@ -108,14 +139,15 @@ class Round {
   }
 
   // Adds a task for each leaf whose items are still on this one's page.
-  void find_heirs(PageId root, const Leaf& leaf, const Page& page) {
+  void find_heirs(const RebalanceTask& task, const Leaf& leaf, const Page& page) {
     if (leaf.bounds.high.empty()) return;
     std::vector<Item> strays;
     collect(page, {leaf.bounds.high, {}}, strays);
     sort_by_key(strays);
     for (auto next = strays.begin(); next != strays.end();) {
-      next_.push_back({.root = root, .key = std::string(next->key), .is_new = true});
-      const Tree::WholeLeaf heir = Tree(view_, root).whole_leaf(next->key);
+      next_.push_back(follow_up(task, next->key));
+      if (task.recurs) next_.back().last_size = limits::page / 4;
+      const Tree::WholeLeaf heir = Tree(view_, task.root).whole_leaf(next->key);
       next = std::partition_point(
           next, strays.end(), [&](const Item& item) { return heir.leaf.bounds.covers(item.key); });
     }
@@ -147,6 +179,7 @@ class Round {
   bool changed_ = false;
   std::size_t merges_ = 0;
   std::vector<RebalanceTask> next_;
+  std::vector<RebalanceTask> waiting_;
 };
 
 // Whether a scan of the leaf would lock too many keys.
@@ -186,15 +219,42 @@ bool await_turn(Work& turn, const RebalanceTask& task) try {
 
 // Returns the tasks that follow from these, or nothing if someone is using one of their leaves.
 std::optional<std::vector<RebalanceTask>> perform(client::Client& client,
-                                                  std::span<const RebalanceTask> tasks) {
+                                                  std::span<const RebalanceTask> tasks,
+                                                  std::vector<RebalanceTask>& waiting) {
   try {
     Round round(client);
     round.prepare(tasks);
     for (const RebalanceTask& task : tasks) round.perform(task);
-    return round.commit();
+    std::vector<RebalanceTask> next = round.commit();
+    std::ranges::copy(round.waiting(), std::back_inserter(waiting));
+    return next;
   } catch (const Conflict&) {
     return std::nullopt;
   }
+}
+
+std::vector<RebalanceTask> rebalance_together(client::Client& client,
+                                              std::vector<RebalanceTask> tasks) {
+  std::vector<RebalanceTask> lost;
+  // A split takes several commits, and only the last makes the leaf's page smaller.
+  std::optional<Work> turn;
+  const auto crowded = std::ranges::find_if(tasks, &RebalanceTask::crowded);
+  if (crowded != tasks.end() &&
+      !await_turn(
+          turn.emplace(client, client::Inheritance{.label = "index upkeep", .yields = true}),
+          *crowded)) {
+    lost = std::exchange(tasks, {});
+  }
+  while (!tasks.empty()) {
+    const std::size_t kept = tasks.size() - std::min(tasks.size(), tasks_per_commit);
+    const std::span round = std::span(tasks).subspan(kept);
+    auto next = perform(client, round, lost);
+    if (!next) std::ranges::move(round, std::back_inserter(lost));
+    tasks.resize(kept);
+    if (next) std::ranges::move(*next, std::back_inserter(tasks));
+  }
+  std::erase_if(lost, std::mem_fn(&RebalanceTask::recurs));
+  return lost;
 }
 
 }  // namespace
@@ -204,24 +264,15 @@ std::vector<RebalanceTask> rebalance(client::Client& client,
   const client::WaitRecord::Hidden hidden;
   try {
     std::vector<RebalanceTask> lost;
-    // A split takes several commits, and only the last makes the leaf's page smaller.
-    std::optional<Work> turn;
-    const auto crowded = std::ranges::find_if(tasks, &RebalanceTask::crowded);
-    if (crowded != tasks.end() &&
-        !await_turn(
-            turn.emplace(client, client::Inheritance{.label = "index upkeep", .yields = true}),
-            *crowded)) {
-      lost = std::exchange(tasks, {});
+    const auto add = [&](std::vector<RebalanceTask> some) {
+      std::ranges::move(rebalance_together(client, std::move(some)), std::back_inserter(lost));
+    };
+    // Each busy leaf has its own turn, and its header is not held while another leaf is awaited.
+    for (const RebalanceTask& task : tasks) {
+      if (task.recurs) add({task});
     }
-    while (!tasks.empty()) {
-      const std::size_t kept = tasks.size() - std::min(tasks.size(), tasks_per_commit);
-      const std::span round = std::span(tasks).subspan(kept);
-      auto next = perform(client, round);
-      if (!next) std::ranges::move(round, std::back_inserter(lost));
-      tasks.resize(kept);
-      if (next) std::ranges::move(*next, std::back_inserter(tasks));
-    }
-    std::erase_if(lost, std::mem_fn(&RebalanceTask::recurs));
+    std::erase_if(tasks, std::mem_fn(&RebalanceTask::recurs));
+    add(std::move(tasks));
     return lost;
   } catch (const std::exception&) {
     return {};
@@ -289,6 +340,13 @@ std::optional<PageId> tidy_leaf(const Tree& tree, Key key) {
   // With the header locked, it knows the leaf's size, and a split may have to give way to it.
   if (work.has_locked(header) &&
       (work.page_size(*hint) <= widest_scanned || !work.may_trade(*hint)))
+    return hint;
+  // Likewise if it has a copy, unless the leaf has doubled since.
+  if (const std::size_t size = work.page_size(*hint);
+      size > 0 && size <= limits::page && work.with_holdings([&](const client::Holdings& holdings) {
+        const Page* image = holdings.image_with(header);
+        return image != nullptr && donor_in(image->find(header_serial)) == 0;
+      }))
     return hint;
   try {
     if (!is_wide(work.client(), *hint)) return hint;

@@ -19,12 +19,15 @@ struct RebalanceTask {
   PageId crowded = 0;   // If not zero, a leaf that many may come to split. They take turns.
   bool urgent = false;  // It has grown so far that whoever adds to it must wait for this task.
   bool recurs = false;  // Others add to it all the time, so it is not worth a second try.
+  // If not zero, keys were pouring into the leaf, whose page had this size. It waits while that
+  // grows.
+  std::size_t last_size = 0;
   std::span<const Item> coming{};  // Sorted keys, from `key` on, that it is to make room for.
 };
 
 // Reshapes leaves in short transactions that yield to all others. The tree is right whether or not
 // they commit, so failures are ignored: a later change to the leaf, or a scan, brings the task
-// back. Returns the tasks that gave way.
+// back. Returns the tasks that gave way, or that are to wait.
 std::vector<RebalanceTask> rebalance(client::Client& client,
                                      std::vector<RebalanceTask> tasks) noexcept;
 

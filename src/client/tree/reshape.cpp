@@ -53,6 +53,7 @@ void graft(const Tree& tree, std::vector<Child> added) {
 
 void save_branch(const Tree& tree, PageId page, unsigned level, std::span<const Child> children) {
   tree.work().fingers().lift();
+  tree.work().routes().note_reshaped();
   tree.work().put(object_id(page, branch_serial), Kind::internal,
                   Branch::build(level, page == tree.root(), children).bytes());
 }
@@ -87,6 +88,23 @@ std::vector<Key> choose_cuts(std::span<const Item> items, Key newest) {
     cuts.push_back(between(low, high));
   }
   std::ranges::sort(cuts);
+  return cuts;
+}
+
+std::vector<Key> choose_cuts_in_groups(std::span<const Item> items, Key newest) {
+  const auto after = std::ranges::upper_bound(items, newest, {}, &Item::key);
+  if (after - items.begin() < 2) return choose_cuts(items, newest);
+  const std::size_t usual = between(after[-2].key, after[-1].key).size();
+  const auto last = std::adjacent_find(after - 1, items.end(), [&](Item low, Item high) {
+    return 2 * between(low.key, high.key).size() < usual;
+  });
+  // Keys that rise are in the upper half of their group.
+  if (last == items.end() || last - after > after - items.begin())
+    return choose_cuts(items, newest);
+  std::vector<Key> cuts = choose_cuts({items.begin(), last + 1}, newest);
+  cuts.push_back(between(last[0].key, last[1].key));
+  std::ranges::copy(choose_cuts({last + 1, items.end()}, items.back().key),
+                    std::back_inserter(cuts));
   return cuts;
 }
 

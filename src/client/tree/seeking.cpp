@@ -21,16 +21,16 @@ std::vector<protocol::Seek> Seeking::seeks(const client::Holdings& holdings) con
   for (const Key key : keys_.first(std::min(keys_.size(), limits::seeks_per_fetch))) {
     if (key.size() > max_key) continue;  // A scan may begin at a key of any length.
     const Serial bucket = aim_ == Aim::scan ? header_serial : Bucket::serial_for(root_, key);
-    if (const auto gap = first_gap(holdings, key, bucket)) {
+    if (const auto gap = first_gap(holdings, root_, key, bucket)) {
       seeks.push_back({*gap, std::string(key), bucket, aim_ == Aim::lookup && keys_.size() == 1});
     }
   }
   return seeks;
 }
 
-std::optional<PageId> Seeking::first_gap(const client::Holdings& holdings, Key key,
-                                         Serial bucket) const {
-  PageId page = root_;
+std::optional<PageId> first_gap(const client::Holdings& holdings, PageId root, Key key,
+                                Serial bucket) {
+  PageId page = root;
   for (unsigned level = std::numeric_limits<unsigned>::max(); level > 1;) {
     const Page* image = holdings.image_with(object_id(page, branch_serial));
     if (image == nullptr) return page;

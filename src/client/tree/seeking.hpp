@@ -10,6 +10,10 @@ enum class Aim : std::uint8_t {
   scan,    // All of the leaf, and of its donor.
 };
 
+// The first page on the way to the key that the holdings lack enough of, if any.
+[[nodiscard]] std::optional<PageId> first_gap(const client::Holdings& holdings, PageId root,
+                                              Key key, Serial bucket);
+
 // While it exists, a node that the transaction has to fetch brings with it the rest of the way to
 // these keys, so that a tree's depth costs no round trips. It defers to one that exists already.
 class Seeking final : private client::Seeker {
@@ -25,9 +29,6 @@ class Seeking final : private client::Seeker {
 
  private:
   [[nodiscard]] std::vector<protocol::Seek> seeks(const client::Holdings& holdings) const override;
-  // The first page on the way to the key that the holdings lack enough of, if any.
-  [[nodiscard]] std::optional<PageId> first_gap(const client::Holdings& holdings, Key key,
-                                                Serial bucket) const;
 
   client::Wishes& wishes_;
   PageId root_;

@@ -7,6 +7,7 @@
 #include <strake/limits.hpp>
 
 #include "base/probe.hpp"
+#include "model/limits.hpp"
 #include "tree/seeking.hpp"
 
 namespace strake::tree {
@@ -15,7 +16,7 @@ namespace {
 using client::Work;
 
 // From far away, the end of a busy index may have moved on each time.
-constexpr unsigned most_fresh_hints = 2;
+constexpr unsigned most_fresh_hints = 4;
 constexpr std::size_t most_located = 32;  // Keys, in one visit to a leaf.
 
 bool is_child(const std::optional<Branch>& lower, const Branch& upper) {
@@ -51,6 +52,7 @@ void no_such_tree(PageId root) {
 Tree Tree::create(Work& work, std::optional<PageId> at) {
   const PageId root = at ? *at : work.fresh_page(tree_file);
   const Tree tree(work, root);
+  work.routes().note_reshaped();
   work.name_owner({root, tree.as_owner()});
   const Leaf first{.page = tree.fresh_node()};
   first.save(work);
@@ -61,6 +63,7 @@ Tree Tree::create(Work& work, std::optional<PageId> at) {
 
 void Tree::destroy() const {
   work_->fingers().lift();
+  work_->routes().note_reshaped();
   destroy(root_, root_branch(&Work::find_for_update));
   work_->erase(object_id(root_, existence_serial));
 }
@@ -127,36 +130,6 @@ std::optional<PageId> Tree::descend(Key key, Read read) const {
   return leaf;
 }
 
-std::optional<PageId> Tree::busy_node(Key key) const {
-  if (!work_->may_descend_remotely()) return std::nullopt;
-  PageId page = root_;
-  for (std::optional<Branch> upper; !work_->is_busy(page); page = upper->child_for(key)) {
-    if (upper && upper->level() == 1) return std::nullopt;
-    const auto node = branch(page, &Work::peek);
-    if (upper ? !is_child(node, *upper) : !node || !node->root()) return std::nullopt;
-    upper = node;
-  }
-  return page;
-}
-
-std::optional<PageId> Tree::lock_remotely(Key key) const {
-  const auto from = work_->is_view() ? std::nullopt : busy_node(key);
-  const auto page =
-      from ? work_->lock_in_leaf(*from, key, Bucket::serial_for(root_, key)) : std::nullopt;
-  if (!page) return std::nullopt;
-  // A system tree's root would pass for a leaf with no header.
-  const auto header = work_->find(object_id(*page, header_serial));
-  if (!header) return std::nullopt;
-  work_->fingers().set(root_, *page, LeafHeader::parse(header->bytes).bounds);
-  return page;
-}
-
-std::optional<protocol::Excerpt> Tree::excerpt(Key key, Order order) const {
-  const Seeking seeking(*work_, root_, {&key, 1}, Aim::scan);
-  const auto from = key.size() <= max_key ? busy_node(key) : std::nullopt;
-  return from ? work_->excerpt(*from, key, order == Order::descending) : std::nullopt;
-}
-
 Tree::Pages Tree::read_leaves(Key start, Order order, const Bounds& bounds,
                               std::size_t most) const {
   Bounds of_first;
@@ -190,8 +163,7 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
   // A lock on a branch would be in the way of every split below it, so that is the last resort.
   for (unsigned tries = 0; hint && tries < most_fresh_hints; ++tries) {
     probe<"hint of a leaf out of date">();
-    auto newer = lock_remotely(key);
-    // The server gets no further if it was told to begin at the wrong leaf.
+    auto newer = sight_leaf(key);
     if (!newer || newer == hint) newer = descend(key, &Work::peek_anew);
     if (std::exchange(hint, newer) == newer) break;
     if (const auto hinted = confirm(hint)) return *hinted;
@@ -204,6 +176,7 @@ Leaf Tree::leaf(Key key, std::optional<PageId> hint, HeaderOf header_of) const {
 }
 
 std::optional<PageId> Tree::likely_leaf(Key key) const {
+  if (const auto sighted = sighted_leaf(key)) return sighted;
   const Seeking seeking(*work_, root_, {&key, 1}, Aim::scan);
   return descend(key, &Work::peek);
 }
@@ -214,8 +187,17 @@ ObjectId Tree::noted_bucket(PageId page, Serial serial, Key key) const {
   return bucket;
 }
 
-void Tree::prefetch(std::span<const Key> keys) const {
+void Tree::prefetch(std::span<const Key> keys, Intent intent) const {
+  const bool few = work_->may_descend_remotely(keys.size());
+  const std::vector<Key> rest = few ? sight_some(keys, intent) : std::vector<Key>();
+  if (few) keys = rest;
+  if (keys.empty()) return;
+  const std::size_t before = work_->fetched_bytes();
   if (const auto moved = prefetch_as_hinted(keys); !moved.empty()) prefetch_as_hinted(moved);
+  if (!few || work_->fetched_bytes() == before) return;
+  // Each will pass for a hit.
+  const std::size_t bytes = work_->fetched_bytes() - before;
+  work_->note_miss(root_, bytes + (keys.size() * limits::page));
 }
 
 std::vector<Key> Tree::prefetch_as_hinted(std::span<const Key> keys) const {
@@ -267,10 +249,28 @@ void Tree::lock_both(PageId page, Serial serial, Key key) const {
 Tree::Spot Tree::locate(Key key, Intent intent) const {
   const Seeking seeking(*work_, root_, {&key, 1}, aim_for(intent));
   const Serial serial = Bucket::serial_for(root_, key);
-  for (;;) {
-    auto hint = work_->fingers().leaf_for(root_, key);
-    if (hint && work_->fingers().note_return(root_)) work_->warm(*hint);
-    if (!hint) hint = lock_remotely(key);
+  const std::size_t before = work_->fetched_bytes();
+  auto sighting = work_->routes().recall(root_, key);
+  auto hint = sighting ? std::nullopt : work_->fingers().leaf_for(root_, key);
+  if (hint && work_->fingers().note_return(root_)) work_->warm(*hint);
+  const bool needs_header = sighting && sighting->locked_absent && intent == Intent::place;
+  if (needs_header ? work_->may_descend_remotely(1)
+                   : !sighting && !hint && is_for_server(key, serial)) {
+    sight({&key, 1}, intent);
+    sighting = work_->routes().recall(root_, key);
+  }
+  if (!sighting) {
+    const Spot spot = locate_from(hint, serial, key, intent);
+    work_->note_search(root_, before);
+    return spot;
+  }
+  if (const auto spot = spot_as_sighted(*sighting, serial, key, intent)) return *spot;
+  return locate_from(sighting->leaf != 0 ? sighting->leaf : sight_leaf(key), serial, key, intent);
+}
+
+Tree::Spot Tree::locate_from(std::optional<PageId> hint, Serial serial, Key key,
+                             Intent intent) const {
+  for (;; hint = sight_leaf(key)) {
     if (!hint) hint = descend(key, &Work::peek);
     if (hint) {
       if (intent != Intent::lookup) lock_both(*hint, serial, key);
@@ -284,7 +284,7 @@ Tree::Spot Tree::locate(Key key, Intent intent) const {
 
 void Tree::locate_some(std::span<const Key> keys, Intent intent, Spots& spots) const {
   spots.clear();
-  if (keys.size() > 1) {
+  if (keys.size() > 1 && !work_->routes().recall(root_, keys.front())) {
     const Seeking seeking(*work_, root_, keys.first(1), aim_for(intent));
     locate_by_header(keys, descend(keys.front(), &Work::peek), intent, spots);
   }

@@ -25,8 +25,9 @@ class Tree {
   struct Spot {
     Bucket bucket;
     std::optional<Value> value;
-    bool draining = false;  // If it would go into a leaf that has a donor.
-    bool pinned = true;     // Whether it may be put there: no split can come before the commit.
+    bool draining = false;   // If it would go into a leaf that has a donor.
+    bool pinned = true;      // Whether it may be put there: no split can come before the commit.
+    bool has_header = true;  // Otherwise the key is locked, and not the leaf that it would go into.
   };
 
   enum class Intent : std::uint8_t {
@@ -72,7 +73,11 @@ class Tree {
   void locate_some(std::span<const Key> keys, Intent intent, Spots& spots) const;
   // Fetches what locate() will read for each key, in a round trip or two for about a thousand. An
   // update locks it.
-  void prefetch(std::span<const Key> keys) const;
+  void prefetch(std::span<const Key> keys, Intent intent = Intent::lookup) const;
+  // Whether some leaf of it has lately been found to be split all the time.
+  [[nodiscard]] bool is_splitting() const {
+    return work_->route(root_).account.is_splitting(work_->client().now());
+  }
   // Takes its page out of `read`, if it is there.
   [[nodiscard]] WholeLeaf whole_leaf(Key key, Pages* read = nullptr) const {
     return whole_leaf(key, likely_leaf(key), read);
@@ -96,10 +101,24 @@ class Tree {
   // Narrows `bounds` to those of the key's leaf.
   [[nodiscard]] std::optional<Branch> lowest_branch(Key key, Read read, Bounds& bounds) const;
   [[nodiscard]] std::optional<PageId> descend(Key key, Read read) const;
-  // The first on the way to the key that changes too often to be cached.
-  [[nodiscard]] std::optional<PageId> busy_node(Key key) const;
-  // If there is one, has the server find the likely leaf, and lock what locate() will read there.
-  [[nodiscard]] std::optional<PageId> lock_remotely(Key key) const;
+  // Whether a node on the way to the key changes too often to be cached.
+  [[nodiscard]] bool leads_through_busy_node(Key key) const;
+  // Whether a node on the way to this object of the key's leaf would have to be fetched.
+  [[nodiscard]] bool is_out_of_reach(Key key, Serial serial) const;
+  // Whether the server had better descend for the key.
+  [[nodiscard]] bool is_for_server(Key key, Serial serial) const;
+  // Has it do so, and take what locate() will read. The Routes then recall what it found.
+  void sight(std::span<const Key> keys, Intent intent) const;
+  // Likewise if any of the keys is for the server. Gives those whose nodes are to be fetched.
+  [[nodiscard]] std::vector<Key> sight_some(std::span<const Key> keys, Intent intent) const;
+  // Likewise for an update that is about to lock the header of the key's leaf, which it gives.
+  [[nodiscard]] std::optional<PageId> sight_leaf(Key key) const;
+  [[nodiscard]] std::optional<PageId> sighted_leaf(Key key) const;
+  // Nothing if that takes the leaf's header.
+  [[nodiscard]] std::optional<Spot> spot_as_sighted(const client::Sighting& sighting, Serial serial,
+                                                    Key key, Intent intent) const;
+  [[nodiscard]] Spot locate_from(std::optional<PageId> hint, Serial serial, Key key,
+                                 Intent intent) const;
   [[nodiscard]] Spot look_in(PageId page, Serial serial, Key key) const;
   void lock_both(PageId page, Serial serial, Key key) const;
   // Locks the header of the first key's leaf, and gives the spots of the first few keys. It gives

@@ -6,7 +6,7 @@ namespace strake::protocol {
 
 // Each release that adds to the protocol raises this by one, and each addition's comment gives the
 // minor version that brought it.
-inline constexpr std::uint32_t minor_version = 1;
+inline constexpr std::uint32_t minor_version = 2;
 
 // What one end of a connection tells the other about itself.
 struct Release {

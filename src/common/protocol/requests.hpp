@@ -113,12 +113,22 @@ struct Seek {
 
 // The server is to find the leaf for a key, from one of its tree's nodes on, and send no branch.
 struct Descent {
+  static constexpr bool extensible = true;  // Even where a Fetch is measured by itself.
   PageId from = 0;
   std::string key;
   // A view wants an Excerpt of so many. With none, the fetch has two `pages` whose numbers the
   // server may replace: with the leaf's, and with its donor's or else the leaf's again.
   std::uint32_t keys = 0;
   bool descending = false;
+  // Further keys, each with the next two of the `pages`. Minor version 2, as is the next.
+  Required<std::vector<std::string>> more{};
+  // An update is to lock the keys themselves, and not their leaves' headers (K3). `from` is a root.
+  Required<bool> locks_keys{};
+
+  [[nodiscard]] std::size_t count() const { return 1 + (more.value ? more.value->size() : 0); }
+  [[nodiscard]] const std::string& key_at(std::size_t index) const {
+    return index == 0 ? key : more.value.value().at(index - 1);
+  }
 };
 
 // Pages as transaction `key` must see them. Answered by Pages.

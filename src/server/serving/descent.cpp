@@ -14,19 +14,18 @@ struct FoundLeaf {
   tree::LeafHeader header;
 };
 
-std::optional<FoundLeaf> find_leaf(PageSource& source, const protocol::Descent& descent) try {
-  PageId page = descent.from;
+std::optional<FoundLeaf> find_leaf(PageSource& source, PageId page, tree::Key key) try {
   for (unsigned level = 0; level < tree::most_levels; ++level) {
     const auto image = source.find(page);
     if (!image) break;
     if (const auto branch = tree::branch_in(page, image->find(tree::branch_serial))) {
-      page = branch->child_for(descent.key);
+      page = branch->child_for(key);
       continue;
     }
     const auto header = image->find(tree::header_serial);
     if (!header || header->kind != Kind::internal) break;
     const FoundLeaf leaf{page, *image, tree::LeafHeader::parse(header->bytes)};
-    return leaf.header.bounds.covers(descent.key) ? std::optional(leaf) : std::nullopt;
+    return leaf.header.bounds.covers(key) ? std::optional(leaf) : std::nullopt;
   }
   return std::nullopt;
 } catch (const Corrupt&) {
@@ -65,18 +64,21 @@ void keep_first(std::vector<StoredKey>& keys, std::ptrdiff_t count, bool descend
 }  // namespace
 
 void aim_at_leaf(PageSource& source, protocol::Fetch& fetch) try {
-  const auto leaf = find_leaf(source, fetch.descent.value());
-  if (!leaf) return;
-  probe<"leaf found for an update">();
-  fetch.pages.front().page = leaf->page;
-  fetch.pages.back().page = leaf->header.donor != 0 ? leaf->header.donor : leaf->page;
+  const protocol::Descent& descent = fetch.descent.value();
+  for (std::size_t i = 0; i < descent.count(); ++i) {
+    const auto leaf = find_leaf(source, descent.from, descent.key_at(i));
+    if (!leaf) continue;
+    probe<"leaf found for an update">();
+    fetch.pages[2 * i].page = leaf->page;
+    fetch.pages[(2 * i) + 1].page = leaf->header.donor != 0 ? leaf->header.donor : leaf->page;
+  }
 } catch (const SnapshotExpired&) {
   return;  // Later commits have overtaken it. The fetch gets the pages that it named.
 }
 
 std::optional<protocol::Excerpt> excerpt_for(PageSource& source,
                                              const protocol::Descent& descent) try {
-  const auto leaf = find_leaf(source, descent);
+  const auto leaf = find_leaf(source, descent.from, descent.key);
   if (!leaf) return std::nullopt;
   const std::string after = descent.key + '\0';
   auto [donor, bounds] = leaf->header;

@@ -6,8 +6,8 @@
 // leaf for it. Both of these give up at a node that is not sound, or not in memory.
 namespace strake::serving {
 
-// Points an update's two requests at the leaf and at its donor, before they are locked. The leaf is
-// only a hint: the client checks it against the header that it gets under that lock.
+// Points each key's two requests at its leaf and at the donor, before they are locked. The leaf is
+// only a hint: the client checks it against the header that it gets.
 void aim_at_leaf(PageSource& source, protocol::Fetch& fetch);
 
 [[nodiscard]] std::optional<protocol::Excerpt> excerpt_for(PageSource& source,

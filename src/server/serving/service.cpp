@@ -19,7 +19,7 @@ void check_limits(const protocol::Fetch& fetch) {
                          fetch.seeks.size() <= limits::seeks_per_fetch,
                      "a fetch follows too far");
   coherence::require(fetch.aims_at_leaf()
-                         ? fetch.pages.size() == 2
+                         ? fetch.pages.size() == 2 * fetch.descent.value().count()
                          : !fetch.descent || fetch.descent->keys <= limits::excerpt_keys,
                      "a descent asks for too much or too little");
 }

@@ -3,6 +3,7 @@
 namespace strake::client {
 
 HeaderLock Absences::note(PageId leaf, PageId root, std::span<const tree::KeyPrint> keys) {
+  cached_reads_left_ -= std::min(cached_reads_left_, keys.size());
   if (!allowed_) return HeaderLock::pinned;
   Leaf& noted = leaves_[leaf];
   if (noted.header == HeaderLock::traded) return std::exchange(noted.header, HeaderLock::tradable);

@@ -23,6 +23,11 @@ class Absences {
 
   // Until this is called, every header is pinned.
   void allow_trades() { allowed_ = true; }
+  [[nodiscard]] bool may_trade() const { return allowed_; }
+  // A split that crosses a cached read of a header fails the update, so this is for one that is
+  // rerun if need be.
+  void allow_cached_reads() { cached_reads_left_ = most_cached_reads; }
+  [[nodiscard]] bool may_read_from_cache() const { return cached_reads_left_ > 0; }
   // With no keys, it pins the header.
   [[nodiscard]] HeaderLock note(PageId leaf, PageId root, std::span<const tree::KeyPrint> keys);
   // Says whether it has pinned the header, which it does if that has been held since its first key.
@@ -36,6 +41,9 @@ class Absences {
   [[nodiscard]] std::optional<protocol::Trade> trade(PageId leaf, std::size_t most);
 
  private:
+  // An import meets other imports, whose notices name whole pages, and fail what is undisclosed.
+  static constexpr std::size_t most_cached_reads = 128;
+
   struct Leaf {
     PageId root = 0;
     HeaderLock header = HeaderLock::tradable;
@@ -44,6 +52,7 @@ class Absences {
   };
 
   HashMap<PageId, Leaf> leaves_;
+  std::size_t cached_reads_left_ = 0;
   std::size_t traded_ = 0;
   bool allowed_ = false;
 };

@@ -13,14 +13,16 @@ bool may_be_tree_node(const Part& part) {
   return part.image.count() == 0 ? !part.known.is_all() : is_tree_node(part.image);
 }
 
-Unlocked unlocked_reads(const Part& part, bool has_header) {
+Unlocked unlocked_reads(const Part& part, bool has_header, bool calm) {
   if (!may_be_tree_node(part)) return Unlocked::anything;
   // Whoever reshapes the leaf must first ask for that lock, and the answer discloses every read.
-  if (has_header) return Unlocked::keys;
+  if (has_header) return calm ? Unlocked::absences : Unlocked::keys;
   const Page& image = part.image;
   const bool no_upkeep_is_due = part.page_size > tree::thin_node && part.page_size <= limits::page;
   const bool has_keys = image.lower_bound(tree::first_bucket_serial) < image.count();
-  return no_upkeep_is_due && has_keys ? Unlocked::keys : Unlocked::nothing;
+  if (!no_upkeep_is_due || !has_keys) return Unlocked::nothing;
+  return calm && tree::donor_in(image.find(tree::header_serial)) == 0 ? Unlocked::absences
+                                                                      : Unlocked::keys;
 }
 
 bool is_key_at_home(const Page& leaf, Serial serial) {

@@ -122,9 +122,10 @@ ClaimedObjects::State Participant::state() const {
           footprint_.snapshot.value_or(client_.current_->session.horizon())};
 }
 
-void Participant::allow_trades() {
+void Participant::allow_trades(bool is_rerun_if_lost) {
   const Lock lock(client_.mutex_);
   footprint_.absences.allow_trades();
+  if (is_rerun_if_lost && footprint_.begin.retries == 0) footprint_.absences.allow_cached_reads();
 }
 
 void Participant::verify() {

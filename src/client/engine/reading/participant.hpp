@@ -27,7 +27,7 @@ class Participant {
   // Throws if the transaction has failed.
   void verify();
   // For an update that notes every absence that it relies on.
-  void allow_trades();
+  void allow_trades(bool is_rerun_if_lost);
   // Whether a call has thrown the transaction's failure.
   [[nodiscard]] bool failure_raised() const { return failure_raised_; }
   // From now on its failure is thrown as `reword` gives it, which is called under the lock.

@@ -9,6 +9,7 @@
 #include "engine/prefetch/siblings.hpp"
 #include "engine/reading/participant.hpp"
 #include "engine/reading/serial_orders.hpp"
+#include "engine/reading/sighting.hpp"
 
 namespace strake::client {
 
@@ -44,11 +45,14 @@ class Reader {
   [[nodiscard]] Wishes& wishes() { return wishes_; }
   // Whether a tree's node changes too often to be cached, and the transaction has none of it.
   [[nodiscard]] bool is_busy(PageId node);
-  // These two have the server descend from such a node. An update locks the header and the bucket
-  // of the page that it gives, which is likely to be the key's leaf, and the bucket of its donor.
-  [[nodiscard]] std::optional<PageId> lock_in_leaf(PageId from, tree::Key key, Serial bucket);
+  // These two have the server descend. The first takes each key's bucket, its leaf's header, and
+  // the donor's bucket. An update locks them, or with `apart` perhaps the key in place of the
+  // header. It gives nothing if the update was overruled meanwhile.
+  [[nodiscard]] std::vector<Sighting> sight(PageId root, std::span<const tree::Key> keys,
+                                            bool apart);
   [[nodiscard]] std::optional<protocol::Excerpt> excerpt(PageId from, tree::Key key,
                                                          bool descending);
+  [[nodiscard]] std::size_t fetched_bytes() const { return fetched_bytes_; }
   // Whole pages, in one round trip. It keeps nothing of them.
   [[nodiscard]] std::vector<Page> read_pages(std::span<const PageId> pages, bool bulk,
                                              std::size_t page_bytes);
@@ -150,6 +154,9 @@ class Reader {
                                         Calls& calls) STRAKE_REQUIRES(client_mutex);
   // The request for the first few of `rest`, which it takes.
   [[nodiscard]] protocol::Fetch take_request(Requests& rest, const FetchOptions& options) const;
+  // Takes the two pages that came for one key.
+  [[nodiscard]] Sighting take_sighting(PageId root, tree::Key key,
+                                       std::span<protocol::PageReply, 2> pages, bool apart);
   // Records an update's locks, and what came under them.
   void hold_fetched(const protocol::PageRequest& request, const Part& part, bool keep);
   [[nodiscard]] std::uint32_t most_reach_bytes() const STRAKE_REQUIRES(client_mutex);

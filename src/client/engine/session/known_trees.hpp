@@ -3,6 +3,7 @@
 
 #include "base/containers.hpp"
 #include "base/time.hpp"
+#include "engine/session/tree_account.hpp"
 #include "model/address.hpp"
 #include "model/limits.hpp"
 
@@ -21,6 +22,15 @@ class KnownTrees {
   [[nodiscard]] bool is_busy(PageId node, Time now) const {
     const Time* until = find_in(busy_until_, node);
     return until != nullptr && now < *until;
+  }
+
+  [[nodiscard]] TreeAccount account(PageId root) const {
+    const TreeAccount* found = find_in(accounts_, root);
+    return found != nullptr ? *found : TreeAccount();
+  }
+  void set_account(PageId root, const TreeAccount& account) {
+    if (accounts_.size() >= most && !accounts_.contains(root)) accounts_.clear();
+    accounts_[root] = account;
   }
 
   // How many keys a scan asks for there. That is enough for about 15 scans in 16.
@@ -42,6 +52,7 @@ class KnownTrees {
 
   HashMap<PageId, Time> busy_until_;
   Time any_busy_until_ = Time::min();
+  HashMap<PageId, TreeAccount> accounts_;  // By root.
   HashSet<PageId> own_ids_;
   std::uint32_t excerpt_keys_ = least_excerpt_keys;
 };

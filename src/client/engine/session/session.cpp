@@ -33,6 +33,14 @@ bool is_loading_keys(const Footprint& update, const PageRequest& request) {
   return hold != nullptr && hold->locked.ranges().size() >= many_keys;
 }
 
+// Whether others are unlikely to fill the leaf and split it before an update's next message. A leaf
+// at a busy end seldom lasts for a second use.
+bool is_calm(const Usage& leaf, Time now) {
+  constexpr unsigned many_changes_a_second = 8;
+  return leaf.credit > 2 && now >= leaf.busy_until &&
+         (!leaf.has_lately_changed(now) || leaf.recent_changes < many_changes_a_second);
+}
+
 // The kind of reply that answers a request.
 struct ExpectedReply {
   Reply operator()(const Fetch& /*request*/) const { return Pages{}; }
@@ -171,7 +179,9 @@ Session::Readable Session::for_update(const Footprint& update, PageId page, Time
   if (copy == nullptr) return {};
   const bool has_header =
       hold.locked.contains(tree::header_serial) && !hold.undisclosed.contains(tree::header_serial);
-  const Unlocked what = unlocked_reads(*copy, has_header);
+  const bool calm =
+      update.absences.may_read_from_cache() && (has_header || is_calm(copy->usage, now));
+  const Unlocked what = unlocked_reads(*copy, has_header, calm);
   return {what == Unlocked::nothing ? nullptr : copy, what};
 }
 

@@ -118,6 +118,7 @@ class Session {
   [[nodiscard]] Time next_tick() const;
   // Counts one more read or write to disclose, and says whether there are enough for a message.
   [[nodiscard]] bool note_news() { return ++news_ >= most_news; }
+  [[nodiscard]] std::uint32_t server_minor_version() const { return server_.minor; }
   // Puts a Failure in place of each reply that only a later release can read. Throws Malformed.
   void refuse_unknown(std::span<protocol::Answer> answers) const;
   // Says whether a callback needs an answer. Throws Malformed.

@@ -18,7 +18,6 @@ constexpr std::size_t load_limit = limits::page * 9 / 10;
 constexpr std::size_t near_limit = limits::page * 3 / 2;
 constexpr std::size_t most_adopted_pages = 16384;
 constexpr std::size_t usual_writes = 128;
-constexpr std::size_t most_remote_descents = 8;
 
 protocol::Begin introduce(const Inheritance& inherited, Time now) {
   check_label(inherited.label);
@@ -56,15 +55,16 @@ Work::Work(Client& client, Inheritance inherited)
 }
 
 Work::~Work() {
-  if (open_pages_.empty() && orders_.empty()) return;
+  if (open_pages_.empty() && orders_.empty() && !routes_.has_news()) return;
   const Lock lock = participant_.lock();
   Client::Current* current = participant_.current();
-  if (current != nullptr && current->ids.generation() == pool_generation_) {
-    client_.contain([&]() STRAKE_REQUIRES(client_mutex) {
-      for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
-      orders_.bequeath(current->ids);
-    });
-  }
+  if (current == nullptr) return;
+  client_.contain([&]() STRAKE_REQUIRES(client_mutex) {
+    routes_.report_to(current->session.known_trees());
+    if (current->ids.generation() != pool_generation_) return;
+    for (const auto& [file, page] : open_pages_) current->ids.give_back(file, page);
+    orders_.bequeath(current->ids);
+  });
 }
 
 std::optional<Object> Work::find_in_update(ObjectId id) {
@@ -121,17 +121,29 @@ bool Work::prefetch(std::span<const ObjectId> ids, std::size_t page_bytes) {
   return !shared.empty() && reader_.prefetch({shared.data(), shared.size()}, page_bytes);
 }
 
-bool Work::may_descend_remotely() {
-  return (!is_view() || writes_.empty()) && remote_descents_ < most_remote_descents &&
-         with_known_trees([&](KnownTrees& known) { return known.may_any_be_busy(client_.now()); });
+std::vector<Sighting> Work::sight(PageId root, std::span<const tree::Key> keys, bool apart) {
+  if (to_reserve_) take_reservation();
+  routes_.note_asked(keys.size());
+  return reader_.sight(root, keys, apart);
 }
 
-std::optional<PageId> Work::lock_in_leaf(PageId from, tree::Key key, Serial bucket) {
-  if (to_reserve_) take_reservation();
-  ++remote_descents_;
-  const auto leaf = reader_.lock_in_leaf(from, key, bucket);
-  if (leaf) remote_leaves_.push_back(*leaf);
-  return leaf;
+// A transaction that has failed may still read the pages that it has.
+Routes::Tree& Work::take_route(PageId root) {
+  const Lock lock = participant_.lock();
+  Client::Current* current = participant_.current();
+  if (current == nullptr) return routes_.add({root});
+  const KnownTrees& known = current->session.known_trees();
+  const TreeAccount account = known.account(root);
+  return routes_.add(
+      {root, account, account, known.may_any_be_busy(participant_.footprint().began)});
+}
+
+// While the cache has room, a reader's nodes push nothing out, and may all come to be used again.
+// A writer's are likely to be changed by other writers first.
+void Work::note_miss(PageId root, std::size_t bytes) {
+  TreeAccount& account = route(root).account;
+  const Lock lock = participant_.lock();
+  if (participant_.footprint().wrote || !client_.cache_.has_room()) account.note_miss(bytes);
 }
 
 std::vector<Page> Work::read_pages(std::span<const PageId> pages, bool bulk,

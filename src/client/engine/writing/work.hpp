@@ -5,6 +5,7 @@
 #include "engine/reading/page_stream.hpp"
 #include "engine/writing/baseline.hpp"
 #include "engine/writing/finger.hpp"
+#include "engine/writing/routes.hpp"
 #include "engine/writing/sought_keys.hpp"
 
 namespace strake::client {
@@ -76,18 +77,37 @@ class Work {
     reader_.follow(ids, depth, bytes);
   }
   [[nodiscard]] Wishes& wishes() { return reader_.wishes(); }
-  // Whether to look for a busy node on the way to a key. Many keys had better fetch the branches.
-  [[nodiscard]] bool may_descend_remotely();
-  // These three are as in Reader.
-  [[nodiscard]] bool is_busy(PageId node) { return reader_.is_busy(node); }
-  [[nodiscard]] std::optional<PageId> lock_in_leaf(PageId from, tree::Key key, Serial bucket);
-  [[nodiscard]] auto excerpt(PageId from, tree::Key key, bool descending) {
-    ++remote_descents_;
-    return reader_.excerpt(from, key, descending);
+  // Whether the server may be asked to descend for so many more keys.
+  [[nodiscard]] bool may_descend_remotely(std::size_t keys) const {
+    return (!is_view() || writes_.empty()) && routes_.may_ask(keys);
   }
-  // Whether lock_in_leaf() has given it.
-  [[nodiscard]] bool has_locked_remotely(PageId leaf) const {
-    return std::ranges::count(remote_leaves_, leaf) > 0;
+  // These four are as in Reader.
+  [[nodiscard]] bool is_busy(PageId node) { return reader_.is_busy(node); }
+  [[nodiscard]] std::vector<Sighting> sight(PageId root, std::span<const tree::Key> keys,
+                                            bool apart);
+  [[nodiscard]] auto excerpt(PageId root, tree::Key key, bool descending) {
+    routes_.note_asked(1);
+    return reader_.excerpt(root, key, descending);
+  }
+  [[nodiscard]] std::size_t fetched_bytes() const { return reader_.fetched_bytes(); }
+  [[nodiscard]] Routes& routes() { return routes_; }
+  // It is good until the next call for another tree.
+  [[nodiscard]] Routes::Tree& route(PageId root) {
+    Routes::Tree* const known = routes_.find(root);
+    return known != nullptr ? *known : take_route(root);
+  }
+  // Call once a search of the tree has done without the server's descent. `before` is what
+  // fetched_bytes() gave as it began.
+  void note_search(PageId root, std::size_t before) {
+    fetched_bytes() == before ? route(root).account.note_hits(1)
+                              : note_miss(root, fetched_bytes() - before);
+  }
+  void note_miss(PageId root, std::size_t bytes);
+  // Calls `use(const Holdings&)`.
+  template <class Use>
+  auto with_holdings(Use use) {
+    const Lock lock = participant_.lock();
+    return use(Holdings(participant_.footprint(), client_.cache_));
   }
   // Calls `use(KnownTrees&)` with the session's. Throws if the transaction has failed.
   template <class Use>
@@ -220,6 +240,7 @@ class Work {
   using Lock = Client::Lock;
 
   void take_reservation();
+  Routes::Tree& take_route(PageId root);
   [[nodiscard]] std::optional<Object> find_in_update(ObjectId id);
   [[nodiscard]] std::optional<Object> lend(const WriteSet::Write& write);
   void write(PageId page, WriteSet::Write write) { write_all(page, {&write, 1}); }
@@ -320,8 +341,7 @@ class Work {
   HashSet<ObjectId> adopted_;
   SoughtKeys sought_keys_;
   Fingers fingers_;
-  std::size_t remote_descents_ = 0;
-  SmallVector<PageId, 2> remote_leaves_;
+  Routes routes_;
 };
 
 }  // namespace strake::client

@@ -267,15 +267,19 @@ bool LockTable::demote(Locker& locker, PageId page, const ObjectSet& objects) {
   return true;
 }
 
-Locker* LockTable::release_read(Locker& locker, ObjectId object) {
+Locker* LockTable::writer_of(ObjectId object) const {
+  const Slot* slot = find_in(slots_, Granule::of(page_of(object)));
+  if (slot == nullptr) return nullptr;
   const Serial serial = serial_of(object);
-  Locker* writer = nullptr;
-  for (const Hold* other : entered_hold(locker, Granule::of(page_of(object))).entry->writers) {
-    if (other->lock.write.objects.contains(serial) && !other->locker->released_)
-      writer = other->locker;
+  if (slot->sole != nullptr) {
+    const bool writes =
+        !slot->sole->released_ && written_by_sole(*slot, page_of(object), ObjectSet(serial));
+    return writes ? slot->sole : nullptr;
   }
-  release_reads(locker, page_of(object), ObjectSet(serial));
-  return writer;
+  for (const Hold* hold : slot->entry->writers) {
+    if (hold->lock.write.objects.contains(serial) && !hold->locker->released_) return hold->locker;
+  }
+  return nullptr;
 }
 
 void LockTable::release_reads(Locker& locker, PageId page, const ObjectSet& objects) {

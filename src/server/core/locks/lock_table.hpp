@@ -131,8 +131,8 @@ class LockTable {
   bool demote(Locker& locker, PageId page, const ObjectSet& objects);
   // Has its lock on the page hold no readers back. Says whether that did.
   bool admit_readers(Locker& locker, PageId page);
-  // Takes away its read lock on the object. Gives whoever has the write lock, if anyone has.
-  Locker* release_read(Locker& locker, ObjectId object);
+  // Whoever has the object's write lock, if anyone has.
+  [[nodiscard]] Locker* writer_of(ObjectId object) const;
   // Releases all of its locks, and frees `most` of them. Call it again until it says that was all.
   bool release(Locker& locker, std::size_t most = unlimited);
 

@@ -15,6 +15,13 @@ void add_step(const Exchange& exchange, Transaction& transaction, Transaction::S
     exchange.reply(too_many_locks());
 }
 
+bool locks_keys(const Transaction& transaction, const protocol::Fetch& fetch) {
+  if (!fetch.aims_at_leaf()) return false;
+  const protocol::Descent& descent = fetch.descent.value();
+  const auto& rights = transaction.owner.rights;
+  return descent.locks_keys.value == true && (!rights || rights->allow(Right::read, descent.from));
+}
+
 }  // namespace
 
 void answer(const Exchange& exchange, protocol::Fetch& fetch) {
@@ -29,17 +36,26 @@ void answer(const Exchange& exchange, protocol::Fetch& fetch) {
   }
   std::vector<PageId> denied;
   if (session.rights) denied = screen_fetch(*transaction, fetch);
+  const bool spares_headers = locks_keys(*transaction, fetch);
+  if (spares_headers && !core.trades.lock_keys(*transaction, fetch.descent.value(), now)) {
+    return exchange.reply(Exchange::lost());
+  }
   Wishes wishes;
-  std::forward_list<ObjectSet> write_locks;
+  std::forward_list<ObjectSet> sets;
   for (protocol::PageRequest& request : fetch.pages) {
     if (request.objects.empty()) continue;
     Wish& wish = wishes.all.emplace_back(Wish{.page = request.page, .read = &request.objects});
+    if (spares_headers && !core.trades.needs_header(request.page)) {
+      wish.read = &sets.emplace_front(request.objects.without(ObjectSet(tree::header_serial)));
+      if (wish.read->empty()) wishes.all.pop_back();
+      continue;
+    }
     if ((fetch.for_update || core.contested.has_any(request.page)) &&
         exchange.may_write(request.page)) {
       ObjectSet writes = to_lock_for_writing(exchange, *transaction, request, fetch.for_update);
       // An X lock that could never be used must not overrule a claim's holder.
       if (!writes.empty() && !core.claims.obstacle(session.id, request.page, writes)) {
-        wish.write = &write_locks.emplace_front(std::move(writes));
+        wish.write = &sets.emplace_front(std::move(writes));
       }
       // The next in the queue would spend a round trip of its turn on the callback.
       const ObjectSet* turns = transaction->reserved ? wish.read : wish.write;

@@ -49,23 +49,42 @@ bool Trades::trade(Transaction& transaction, const protocol::Trade& trade, Time 
   // Whoever destroys the tree writes this header too, but a damaged root may be cleared alone.
   if (!trade.absent.empty() && !lock_existence(transaction, trade.root, now)) return false;
   trading_of(transaction);
-  for (const tree::KeyPrint key : trade.absent) {
-    if (transactions_.absences().add(key, transaction))
-      transaction.pending.weight += absence_weight;
-  }
+  for (const tree::KeyPrint key : trade.absent) note_key(transaction, key);
   // A lock on the whole file may stand in for the header's.
   const auto held = locks_.lock_of(transaction, Granule::of(trade.leaf));
   if (held && held->read.objects.contains(tree::header_serial)) {
     probe<"header traded">();
     // Of the commits that have been searched, only this one can add the keys in unlocked buckets.
-    if (Locker* writer =
-            locks_.release_read(transaction, object_id(trade.leaf, tree::header_serial))) {
+    if (Locker* writer = locks_.writer_of(object_id(trade.leaf, tree::header_serial))) {
       static_cast<Transaction*>(writer)->certification.parts_searched = 0;
     }
+    locks_.release_reads(transaction, trade.leaf, ObjectSet(tree::header_serial));
     transactions_.search_again(transaction);
   }
   Transactions::recount(transaction);
   return true;
+}
+
+void Trades::note_key(Transaction& transaction, tree::KeyPrint key) {
+  if (transactions_.absences().add(key, transaction)) transaction.pending.weight += absence_weight;
+}
+
+bool Trades::lock_keys(Transaction& transaction, const protocol::Descent& descent, Time now) {
+  if (!lock_existence(transaction, descent.from, now)) return false;
+  trading_of(transaction);
+  for (std::size_t i = 0; i < descent.count(); ++i) {
+    const tree::Key key = descent.key_at(i);
+    note_key(transaction, tree::print_of(tree::bucket_serial(descent.from, key), key));
+  }
+  Transactions::recount(transaction);
+  return true;
+}
+
+// A commit that has been searched already has locked the key's bucket in this leaf, unless it
+// splits the leaf itself. Upkeep does that too, but adds no keys.
+bool Trades::needs_header(PageId leaf) const {
+  const Locker* writer = locks_.writer_of(object_id(leaf, tree::header_serial));
+  return writer != nullptr && !static_cast<const Transaction*>(writer)->yields;
 }
 
 // N13: like any read that is disclosed, this must not take it past a writer.

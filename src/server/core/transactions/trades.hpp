@@ -23,11 +23,17 @@ class Trades {
                                                  Time now);
   // Says whether the transaction survived.
   [[nodiscard]] bool trade(Transaction& transaction, const protocol::Trade& trade, Time now);
+  // K3: notes the keys as if they had been traded for, and says whether the transaction survived.
+  [[nodiscard]] bool lock_keys(Transaction& transaction, const protocol::Descent& descent,
+                               Time now);
+  // Whether a key that has just been noted must be looked for under a lock on its leaf's header.
+  [[nodiscard]] bool needs_header(PageId leaf) const;
   // K2: gives whoever needs a key absent that the certifier adds a lock in its way. False if the
   // search goes on in a later turn.
   [[nodiscard]] bool guard_absences(Transaction& certifier, Time now);
 
  private:
+  void note_key(Transaction& transaction, tree::KeyPrint key);
   [[nodiscard]] bool guard_absences(Transaction& certifier, const PageRedo& redo, Time now);
   [[nodiscard]] bool lock_existence(Transaction& transaction, PageId root, Time now);
 

@@ -1,0 +1,250 @@
+// Updates that bind and unbind many keys: in leaves that are not worth caching, in those that are,
+// and at ends that are split all the time.
+#include <deque>
+
+#include <fmt/format.h>
+
+#include "rules/traffic_stage.hpp"
+#include "tree/tree.hpp"
+
+namespace strake::sim {
+namespace {
+
+class ManyKeys : public TrafficStage {
+ protected:
+  static std::string ordered(int number) { return fmt::format("{:024}", number); }
+  static std::string scattered(int number) {
+    return fmt::format("{:016x}{:08}", 0x9e3779b97f4a7c15 * static_cast<unsigned>(number), number);
+  }
+  template <class MakeKey>
+  void load(int count, MakeKey make_key) {
+    std::vector<std::string> keys;
+    for (int i = 0; i < count; ++i) keys.push_back(make_key(i));
+    std::ranges::sort(keys);
+    index = cold.db.update([&](Transaction& txn) {
+      const IndexId made = txn.create_index("keys");
+      for (const std::string& key : keys) txn.bind(made, key, p);
+      return made;
+    });
+  }
+  void apply_settings() {
+    restart_server();
+    pass(2s);
+    for (Actor* actor : {&a, &b, &c, &cold}) actor->exchange();
+  }
+  std::ptrdiff_t count_keys() {
+    return cold.db.view([&](View& view) { return std::ranges::distance(view.scan(index)); });
+  }
+
+  IndexId index{};
+};
+
+class ScatteredKeys : public ManyKeys {
+ protected:
+  static constexpr int loaded = 200'000;
+
+  ScatteredKeys() {
+    load(loaded, scattered);
+    for (int edit = 0; edit < 10; ++edit) replace(10);
+  }
+  Cost replace(int keys) {
+    return cost_of(a.db, [&] {
+      a.db.update([&](Transaction& txn) {
+        for (int i = replaced; i < replaced + keys; ++i) {
+          txn.unbind(index, scattered(i));
+          txn.bind(index, scattered(loaded + i), q);
+        }
+      });
+      replaced += keys;
+    });
+  }
+
+  int replaced = 0;
+};
+
+TEST_F(ScatteredKeys, EachTakesOneSmallExchange) {
+  Cost all;
+  for (int edit = 0; edit < 50; ++edit) {
+    const Cost one = replace(10);
+    all = {all.round_trips + one.round_trips, 0, all.bytes + one.bytes};
+  }
+  EXPECT_LT(all.round_trips, 1100);
+  EXPECT_LT(all.bytes, 1000 * 500);
+  EXPECT_EQ(count_keys(), loaded);
+}
+
+TEST_F(ScatteredKeys, ABatchTakesOneExchangeAndNoBranch) {
+  int cheap = 0;  // The others try whether caching pays by now.
+  for (int first = 1000; first < 2000; first += 100) {
+    std::vector<std::string> keys;
+    for (int i = first; i < first + 100; ++i) keys.push_back(scattered(i));
+    Transaction txn = a.db.begin();
+    const Cost cost = cost_of(a.db, [&] {
+      EXPECT_THAT(txn.lookup_many(index, keys), testing::Each(p));
+      for (const std::string& key : keys) txn.unbind(index, key);
+    });
+    txn.commit();
+    cheap += cost.round_trips == 1 && cost.bytes < 100 * 300 ? 1 : 0;
+  }
+  EXPECT_GE(cheap, 8);
+  EXPECT_EQ(count_keys(), loaded - 1000);
+}
+
+TEST_F(ScatteredKeys, TheServersDescentGivesTheSameAnswers) {
+  View early = a.db.begin_view();
+  EXPECT_EQ(early.lookup(index, scattered(0)), std::nullopt);
+  Transaction txn = a.db.begin();
+  for (int i = 5000; i < 5020; ++i) {
+    EXPECT_THROW(txn.bind(index, scattered(i), q), AlreadyExists);
+    EXPECT_THROW(txn.unbind(index, scattered(2 * loaded + i)), NotFound);
+    txn.unbind(index, scattered(i));
+    EXPECT_EQ(txn.lookup(index, scattered(i)), std::nullopt);
+    txn.bind(index, scattered(i), r);
+  }
+  txn.commit();
+  for (int i = 5000; i < 5020; ++i) {
+    EXPECT_EQ(early.lookup(index, scattered(i)), p);
+    EXPECT_EQ(a.db.view([&](View& view) { return view.lookup(index, scattered(i)); }), r);
+  }
+}
+
+TEST_F(ScatteredKeys, ATreeIsCachedAgainOnceItsLeavesAreUsedAgain) {
+  const auto look_up_the_same = [&](View& view) {
+    for (int i = 9000; i < 9020; ++i) EXPECT_EQ(view.lookup(index, scattered(i)), p);
+  };
+  for (int view = 0; view < 100; ++view) a.db.view(look_up_the_same);
+  EXPECT_LE(cost_of_view(a.db, look_up_the_same).round_trips, 1);
+}
+
+TEST_F(ManyKeys, InLeavesThatAreCachedTakeNoExchangeEach) {
+  load(2000, [](int number) { return ordered(10 * number); });
+  const auto rename = [&](Actor& actor, int round) {
+    return cost_of(actor.db, [&] {
+      actor.db.update([&](Transaction& txn) {
+        get(txn, q);
+        for (int key = 0; key < 20'000; key += 1000) {
+          txn.unbind(index, ordered(key + round));
+          txn.bind(index, ordered(key + round + 1), p);
+        }
+      });
+    });
+  };
+  for (int round = 0; round < 8; ++round) {
+    pass(1s);
+    a.db.view([&](View& view) { return std::ranges::distance(view.scan(index)); });
+    const Cost cost = rename(round % 2 == 0 ? b : a, round);
+    EXPECT_TRUE(round != 7 || cost.round_trips <= 3) << cost.round_trips;
+  }
+  EXPECT_EQ(count_keys(), 2000);
+}
+
+// `a` has found that the end of the index is being split, and so locks keys apart from their
+// leaves.
+class K3 : public ManyKeys {
+ protected:
+  K3() {
+    load(1000, ordered);
+    server.options.core.tracked_runs = 0;  // As if each node were busy.
+    apply_settings();
+    add(a, 1000, 1);
+    Transaction silent = c.db.begin();
+    silent.bind(index, ordered(5000), p);
+    c.hold(to_server);
+    add(b, 1001, 300);
+    Transaction looker = a.db.begin();
+    EXPECT_EQ(looker.lookup(index, ordered(5001)), std::nullopt);
+    c.rejoin();
+  }
+  void add(Actor& actor, int first, int count) {
+    Transaction txn = actor.db.begin();
+    for (int i = first; i < first + count; ++i) txn.bind(index, ordered(i), p);
+    txn.commit();
+  }
+  // Its first key, whose header it does lock, is far from the end.
+  Transaction begin_far_from_the_end() {
+    Transaction txn = a.db.begin();
+    EXPECT_EQ(txn.lookup(index, ordered(0)), p);
+    return txn;
+  }
+};
+
+TEST_F(K3, ASplitNeedsNothingOfOneWhoHasLockedAKey) {
+  Transaction txn = begin_far_from_the_end();
+  txn.bind(index, ordered(9000), q);
+  a.isolate();
+  EXPECT_LT(timed([&] { add(b, 2000, 400); }), 100ms);
+  a.rejoin();
+  txn.commit();
+  EXPECT_EQ(c.db.view([&](View& view) { return view.lookup(index, ordered(9000)); }), q);
+}
+
+TEST_F(K3, AKeyStaysLockedInWhicheverLeafComesToCoverIt) {
+  Transaction txn = begin_far_from_the_end();
+  EXPECT_EQ(txn.lookup(index, ordered(9000)), std::nullopt);
+  set(txn, q, "it was absent");
+  add(b, 2000, 400);
+  auto rival = c.start([&] { add(c, 9000, 1); });
+  EXPECT_FALSE(rival.done_within(100ms));
+  txn.commit();
+  rival.get();
+}
+
+TEST_F(K3, ALookupAwaitsACommitThatSplitsTheLeafAndAddsTheKey) {
+  Transaction txn = begin_far_from_the_end();
+  Transaction import = b.db.begin();
+  std::ignore = import.create_index("another");
+  import.bind(index, ordered(9000), q);
+  std::ignore = import.scan(index, {ordered(1200)}).next();
+  for (int i = 2000; i < 9000; ++i) import.bind(index, ordered(i), p);
+  stall_disk();
+  auto committing = b.start_commit(import);
+  pass(100ms);
+  auto found = a.start([&] { return txn.lookup(index, ordered(9000)); });
+  resume_disk();
+  committing.get();
+  EXPECT_EQ(found.get(), q);
+}
+
+// Each edit replaces some of its client's keys with ones that rise with time. The newest keys are
+// replaced so soon that any large drain finds one of them locked.
+TEST_F(ManyKeys, ACrowdAtARisingEndSeldomLosesToItsSplits) {
+  constexpr int crowd = 60;
+  constexpr int edits = 30;
+  constexpr int own = 40;
+  constexpr int replaced = 10;
+  server.options.core.first_patience = 30ms;
+  load(crowd * own, ordered);
+  apply_settings();
+  server.slowest_disk_operation = 600us;
+  int last = crowd * own;
+  int runs = 0;
+  const auto edit = [&](Database& db, int first) {
+    std::deque<int> keys;
+    for (int i = 0; i < own; ++i) keys.push_back(first + i);
+    for (int done = 0; done < edits; ++done) {
+      db.update([&](Transaction& txn) {
+        ++runs;
+        keys.resize(own);
+        for (int i = 0; i < replaced; ++i) {
+          txn.unbind(index, ordered(keys[i]));
+          txn.bind(index, ordered(keys.emplace_back(last++)), p);
+        }
+      });
+      keys.erase(keys.begin(), keys.begin() + replaced);
+    }
+  };
+  std::deque<Actor> actors;
+  std::deque<Pending<void>> editors;
+  for (int i = 0; i < crowd; ++i) {
+    Actor& actor = actors.emplace_back(world, fmt::format("editor{}", i));
+    actor.hold(to_server);
+    editors.push_back(actor.start([&, i, db = &actor.db] { edit(*db, i * own); }));
+  }
+  for (Actor& actor : actors) actor.rejoin();
+  for (auto& editor : editors) editor.get();
+  EXPECT_LT(runs, crowd * edits * 101 / 100);
+  EXPECT_EQ(count_keys(), crowd * own);
+}
+
+}  // namespace
+}  // namespace strake::sim
