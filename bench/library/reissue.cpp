@@ -102,6 +102,10 @@ class ReissueConnection final : public VesselConnection {
     VesselConnection::read(numbers, runs);
     // A tour reads only top assemblies.
     if (numbers.empty() || shape().is_top(numbers.back())) return;
+    if (plan().lookups > 0) {  // It fills the cache.
+      for (const Run& run : runs.first(numbers.size())) list_names(run);
+      return;
+    }
     search(runs.first(numbers.size()).subspan(shape().is_top(numbers.front()) ? 1 : 0));
   }
 

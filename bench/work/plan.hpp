@@ -43,7 +43,7 @@ struct Plan {
   Trip trip;  // In `roam`, in place of runs and changes.
 
   std::uint32_t levels_rewritten = 0;  // In `spatial`, from the leaf up.
-  std::uint32_t lookups = 0;           // In `keys`.
+  std::uint32_t lookups = 0;           // In `keys`, and in those that fill a cache.
   bool reads_newest = false;           // Likewise: the newest entries of the index of edits.
   std::optional<std::uint32_t> chain;  // In `tangle`, one to follow and rewrite.
   // Likewise: of this many runs at the end, only the assembly and the part beside it are read.

@@ -297,14 +297,16 @@ TEST(ReissueChecks, CatchALostBindAndALostUnbindInEachIndex) {
 
     const auto plant = [&](auto fault) { planted.database.update(fault); };
     const auto& lost = *bound.rbegin();
-    plant([&](Transaction& transaction) { transaction.unbind(index, lost.first); });
+    const auto& left = *unbound.begin();
+    plant([&](Transaction& transaction) { transaction.rebind(index, lost.first, left.second); });
     EXPECT_THAT([&] { planted.audit(); }, is_caught("does not lead to it"));
+    plant([&](Transaction& transaction) { transaction.unbind(index, lost.first); });
+    EXPECT_THAT([&] { planted.audit(); }, is_caught());
     if (which == PartIndex::name || which == PartIndex::serial) {
       EXPECT_THAT([&] { view_often(planted); }, is_caught());
     }
     plant([&](Transaction& transaction) { transaction.bind(index, lost.first, lost.second); });
 
-    const auto& left = *unbound.begin();
     plant([&](Transaction& transaction) { transaction.bind(index, left.first, left.second); });
     EXPECT_THAT([&] { planted.audit(); }, is_caught("keys for"));
     plant([&](Transaction& transaction) { transaction.unbind(index, left.first); });
