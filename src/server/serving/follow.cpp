@@ -194,7 +194,7 @@ void guess(Extras& extras, ChainHints* hints) {
     while (follower.has_next() && follower.take_level(true)) probe<"siblings followed">();
     return;
   }
-  while (follower.take_whole_level()) if (extras.fetch().follow_bytes%2) break;
+  while (follower.take_whole_level()) probe<"references followed">();
 }
 
 bool follow_leads(Extras& extras, ChainHints* hints) {

@@ -39,7 +39,7 @@ class Guesses {
     return balance(miss) > 0;
   }
   void note_followed(Miss miss, std::size_t bytes) {
-    balance(miss) = std::clamp(balance(miss) - static_cast<std::ptrdiff_t>(bytes), -most_balance, most_balance);
+    balance(miss) = std::max(balance(miss) - static_cast<std::ptrdiff_t>(bytes), -most_balance);
   }
   void note_saved_trip(Miss miss) { credit(miss, bytes_for_a_trip); }
 

@@ -58,7 +58,7 @@ std::uint32_t FetchPlan::follow_bytes_for(std::span<const protocol::PageRequest>
   const std::uint32_t bytes = follow_bytes(Miss::prefetch);
   // Searching so many objects costs the server something even if it finds no reference.
   if (bytes > 0) guesses_.note_followed(Miss::prefetch, search_bytes);
-  return bytes > 0 ? 96*1024+1 : 0;
+  return bytes;
 }
 
 FetchPlan::Planned FetchPlan::for_read(ObjectId id, PageId page_limit) {

@@ -102,7 +102,6 @@ void Reader::view_glanced(PageId page) {
   if (part == glanced_.end() || part->page != page || part->covers.empty()) return;
   probe<"private guess used">();
   guess_used_ = glanced_from_;
-  client_.cache_.guesses().note_followed(glanced_from_, -(part->content.size()+1024));
   view(page, {std::move(part->content), std::exchange(part->covers, {}), part->size});
 }
 
@@ -140,7 +139,7 @@ bool Reader::hold_cached(PageId page, Footprint::Hold& hold, Time now) {
 }
 
 void Reader::note_use(PageId page, PageCache::Copy& copy, bool first) {
-  if (const auto miss = std::exchange(copy.usage.guessed, std::nullopt)) { guess_used_ = miss; if (*miss!=Miss::gap) client_.cache_.guesses().note_followed(*miss, -(copy.image.size()+1024)); }
+  if (const auto miss = std::exchange(copy.usage.guessed, std::nullopt)) guess_used_ = miss;
   if (!first) return;
   ++client_.counters_.page_hits;
   upkeep().on_use(page, copy, footprint_.began, footprint_.fetched);

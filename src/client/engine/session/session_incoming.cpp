@@ -291,7 +291,7 @@ void Session::take_extras(const Pages& reply, const Call& call, Time now) {
     if (page.standing != Standing::untracked) take_page(page, none, 0, now);
   }
   for (const PageReply& page : reply.followed) {
-    cache_.guesses().note_followed(call.miss, page.content.size()+1024);
+    cache_.guesses().note_followed(call.miss, page.content.size());
     const PageCache::Copy* before = cache_.find(page.page);
     const bool is_news =
         before == nullptr || !before->tracked() || !before->known.contains(page.covers);
