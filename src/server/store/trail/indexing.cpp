@@ -1,6 +1,6 @@
 #include "store/trail/indexing.hpp"
 
-#include <numeric>
+#include <deque>
 
 namespace strake::trail {
 namespace {
@@ -9,49 +9,50 @@ constexpr std::size_t postings_per_merging_step = 1 << 18;
 // A larger entry gets one posting for each page, so that sorting takes little memory.
 constexpr std::size_t most_bytes_indexed_exactly = 256 << 10;
 
+// There are about a million. In small blocks they fit into the heap's holes. An array would need
+// fresh memory each time, for which the heap would split its huge pages (journal/341).
+using Postings = std::deque<Posting>;
+
 std::uint64_t page_and_stretch(const Posting& posting) {
   return std::uint64_t{posting.page} << 32 | posting.stretch;
 }
 
 // It is stable, so each page's stretches stay in order. Boost's spreadsort took a third of
-// the trail's time (journal/210).
-void sort_by_page(std::vector<Posting>& postings) {
-  constexpr unsigned digit_bits = 11;
+// the trail's time (journal/210). Each pass frees as much as it allocates, as it goes.
+std::vector<Postings> sort_by_page(Postings postings) {
+  constexpr unsigned digit_bits = 9;
   std::uint64_t highest = 0;
   for (const Posting& posting : postings) highest = std::max<std::uint64_t>(highest, posting.page);
-  std::vector<Posting> sorted(postings.size());
+  std::vector<Postings> buckets;
+  buckets.push_back(std::move(postings));
   for (unsigned shift = 0; highest >> shift != 0; shift += digit_bits) {
-    const auto digit = [shift](const Posting& it) {
-      return (it.page >> shift) % (1U << digit_bits);
-    };
-    std::vector<std::size_t> places(1U << digit_bits);
-    for (const Posting& posting : postings) ++places[digit(posting)];
-    std::exclusive_scan(places.begin(), places.end(), places.begin(), std::size_t{0});
-    for (const Posting& posting : postings) sorted[places[digit(posting)]++] = posting;
-    postings.swap(sorted);
+    for (Postings& from : std::exchange(buckets, std::vector<Postings>(1U << digit_bits))) {
+      for (; !from.empty(); from.pop_front()) {
+        buckets[(from.front().page >> shift) % (1U << digit_bits)].push_back(from.front());
+      }
+    }
   }
+  return buckets;
 }
 
 // A busy object thus takes one posting for each stretch, however many of its entries name it.
-void add_joined(std::span<Posting> postings, IndexWriter& writer) {
-  while (!postings.empty()) {
-    const std::uint64_t key = page_and_stretch(postings.front());
-    const auto end = std::ranges::find_if(
-        postings, [&](const Posting& posting) { return page_and_stretch(posting) != key; });
-    const std::span alike(postings.begin(), end);
-    if (alike.size() > 1) std::ranges::sort(alike, {}, &Posting::first);
-    Posting joined = alike.front();
-    for (const Posting& posting : alike.subspan(1)) {
-      if (posting.first > std::uint64_t{joined.last} + 1)
-        writer.add(std::exchange(joined, posting));
-      joined.last = std::max(joined.last, posting.last);
+void add_joined(Postings& postings, IndexWriter& writer) {
+  for (auto next = postings.begin(); next != postings.end();) {
+    const std::uint64_t key = page_and_stretch(*next);
+    const auto end = std::find_if(next, postings.end(), [&](const Posting& posting) {
+      return page_and_stretch(posting) != key;
+    });
+    if (std::next(next) != end) std::ranges::sort(next, end, {}, &Posting::first);
+    Posting joined = *next;
+    while (++next != end) {
+      if (next->first > std::uint64_t{joined.last} + 1) writer.add(std::exchange(joined, *next));
+      joined.last = std::max(joined.last, next->last);
     }
     writer.add(joined);
-    postings = postings.subspan(alike.size());
   }
 }
 
-void add_postings(const PackedEntry& entry, Stretch stretch, std::vector<Posting>& postings) {
+void add_postings(const PackedEntry& entry, Stretch stretch, Postings& postings) {
   const bool is_wide = entry.items.size() > most_bytes_indexed_exactly;
   const std::size_t earlier = postings.size();
   entry.for_each_item([&](const Item& item) {
@@ -72,7 +73,7 @@ void add_postings(const PackedEntry& entry, Stretch stretch, std::vector<Posting
 
 BuiltIndex build_index(Disk& disk, const Volume& volume, Mark limit, Stretch end) {
   const Stretch first = volume.indexed();
-  std::vector<Posting> postings;
+  Postings postings;
   IndexSummary summary;
   BuiltIndex built;
   try {
@@ -96,9 +97,8 @@ BuiltIndex build_index(Disk& disk, const Volume& volume, Mark limit, Stretch end
   } catch (const DiskError&) {
     return built;
   }
-  sort_by_page(postings);
   IndexWriter writer(disk, {volume.name.id, first, end});
-  add_joined(postings, writer);
+  for (Postings& bucket : sort_by_page(std::move(postings))) add_joined(bucket, writer);
   built.index = writer.finish(std::move(summary));
   return built;
 }
