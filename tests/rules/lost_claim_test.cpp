@@ -70,6 +70,24 @@ TEST_F(LostClaim, W2StopsEveryKindOfWrite) {
   EXPECT_EQ(truth(p), "B");
 }
 
+TEST_F(LostClaim, StopsASaveThatWouldUndoAnothersDrop) {
+  const auto [part, neighbour] = a.db.update([](Transaction& txn) {
+    const FileId parts = txn.create_file("parts");
+    return std::array{txn.create(parts, {}), txn.create(parts, {})};
+  });
+  ASSERT_EQ(page_of(part), page_of(neighbour));
+  const Revision before = b.db.create_revision("before");
+  const Claim claim = a.db.claim(part);
+  restart_server();
+  pass(10s);
+  b.db.update([](Transaction& txn) { txn.drop_file("parts"); });
+  const auto save = [&, id = part](Transaction& txn) {
+    txn.revert("parts", before);
+    set(txn, id, "draft");
+  };
+  EXPECT_THROW(a.db.update(save), ClaimLost);
+}
+
 TEST_F(LostClaim, BH2LetsADropThroughIfItsObjectHasAlreadyGone) {
   const auto [part, second, third] = a.db.update([](Transaction& txn) {
     const FileId parts = txn.create_file("parts");

@@ -77,9 +77,13 @@ class EntryFilter {
     packed.for_each_item([&](const Item& item) {
       if (item.is_of_objects()) {
         // A drop may erase millions, which a client would unpack one by one.
-        if (item.page == emptied && !is_for_backup_) return;
-        if (item.is_itemized()) emptied = item.page;
-        concerned |= take_objects(item, entry.items);
+        if (item.page == emptied) return;
+        Item told = item;
+        if (item.is_itemized() && !is_for_backup_) {
+          emptied = item.page;
+          told.last = told.first;  // With no items after it, it must stand for the whole page.
+        }
+        concerned |= take_objects(told, entry.items);
         if (entry.items.size() > most_runs_)
           throw TrailGap("a commit changed too much to be listed", packed.mark.in(history_));
       } else if (item.page != 0 && item.page < system_pages) {
