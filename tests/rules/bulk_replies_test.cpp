@@ -1,4 +1,6 @@
 // Replies that may read much, and so must give way to edits as scans do.
+#include <numeric>
+
 #include "rules/raw_client.hpp"
 #include "rules/stage.hpp"
 
@@ -26,6 +28,39 @@ TEST_F(BulkReplies, WaitTheirTurnAtTheDisk) {
   const protocol::Compare compare{.from = 1, .to = 2, .what = protocol::Compare::Objects{}};
   EXPECT_EQ(turns_for(protocol::RevisionRequest(compare), {.anchored = {1, 2}}), 1);
   EXPECT_EQ(turns_for(protocol::ListCommits{}), 0) << "the trail's ends are in memory";
+}
+
+TEST_F(BulkReplies, OneOfSizesReadsABoundedNumberOfPages) {
+  std::vector<ObjectId> parts;
+  a.db.update([&](Transaction& txn) {
+    parts.clear();
+    while (parts.size() < 12'000)
+      parts.push_back(txn.create(file, bytes_of(std::string(2000, '.'))));
+  });
+  pass(1min);
+  const auto sizes = [&] {
+    RawClient client(world, "raw");
+    std::vector<std::uint64_t> pages;
+    for (std::optional<ExtentIndex> next = 0; next;) {
+      const auto some = std::get<protocol::Sizes>(client.ask(protocol::AskSizes{*next}));
+      pages.push_back(0);
+      for (const protocol::Size& size : some.all) pages.back() += size.pages;
+      next = some.next;
+    }
+    return pages;
+  };
+  const std::vector<std::uint64_t> folded = sizes();
+  ASSERT_EQ(folded.size(), 1U);
+  stall_disk([](const SimDisk::Operation& it) {
+    return it.kind != SimDisk::Operation::Kind::read && it.name == "pages/images";
+  });
+  a.db.update([&](Transaction& txn) {
+    for (const ObjectId id : parts) txn.patch(id, 0, bytes_of("x"));
+  });
+  const std::vector<std::uint64_t> unfolded = sizes();
+  resume_disk();
+  EXPECT_THAT(unfolded, testing::Each(testing::Lt(1500)));
+  EXPECT_EQ(std::reduce(unfolded.begin(), unfolded.end()), folded.front());
 }
 
 }  // namespace
