@@ -111,6 +111,21 @@ TEST_F(N3, AClientThatIsFarBehindIsToldThatWholePagesAreDropped) {
   EXPECT_EQ(read_tracked(p2), "1");
 }
 
+TEST_F(N3, OneWideCommitDoesNotPutAClientBehind) {
+  coherence::VisibleState visible;
+  coherence::Mailbox mailbox(visible, {.unseen_changes = 4}, {});
+  const auto stays_tracked = [&](PageId page, CommitNumber commit) {
+    const PageRedo redo{.page = page, .objects = ObjectSet(1)};
+    const coherence::Mailbox::Notice notice{.redo = &redo, .holders = 1};
+    return mailbox.post_notices({&notice, 1}, 1, commit) == 1;
+  };
+  for (PageId page = 0; page < 100; ++page) ASSERT_TRUE(stays_tracked(page, 1));
+  for (const CommitNumber commit : {2, 3, 4}) EXPECT_TRUE(stays_tracked(99, commit));
+  using Reads = std::vector<protocol::PageObjects>;
+  EXPECT_EQ(mailbox.overwritten(Reads{{99, ObjectSet(2)}}), std::nullopt);
+  for (PageId page = 0; page < 100; ++page) ASSERT_FALSE(stays_tracked(page, 5));
+}
+
 TEST_F(N3, AReplyNeverDemotesARetainedCopy) {
   RawClient holder(world, "holder");
   ASSERT_EQ(holder.fetch(page_of(p)), Standing::retained);

@@ -184,7 +184,10 @@ std::uint64_t Mailbox::post_notices(std::span<const Notice> notices, std::uint64
   for (; open_ && chosen != 0; chosen &= chosen - 1) {
     const int index = std::countr_zero(chosen);
     const auto& [redo, holders, logged] = notices[index];
-    const bool behind = changes_.size() >= limits_.unseen_changes;
+    posting_.notices = std::exchange(posting_.commit, commit) == commit ? posting_.notices + 1 : 0;
+    if (changes_.size() < limits_.unseen_changes) allowance_ = 0;
+    allowance_ = std::max(allowance_, posting_.notices);
+    const bool behind = changes_.size() >= limits_.unseen_changes + allowance_;
     if (behind) probe<"copy dropped for a client that is behind">();
     const std::size_t ranges = redo->objects.ranges().size();
     if (behind || redo->clears || redo->objects.is_all() ||

@@ -190,6 +190,13 @@ class Mailbox {
   bool open_ STRAKE_GUARDED_BY(latch_) = true;
   bool closed_ STRAKE_GUARDED_BY(latch_) = false;  // If neither, it is silenced.
   ChangeQueue changes_ STRAKE_GUARDED_BY(latch_);
+  // The client cannot see a commit's notices until all are posted. So the widest commit's count as
+  // one towards its being behind, and the rest of them are its allowance.
+  struct {
+    CommitNumber commit = 0;
+    std::size_t notices = 0;  // Past the first.
+  } posting_ STRAKE_GUARDED_BY(latch_);
+  std::size_t allowance_ STRAKE_GUARDED_BY(latch_) = 0;
   protocol::Notices notices_ STRAKE_GUARDED_BY(latch_);  // But for changes.
   std::vector<protocol::Answer> answers_ STRAKE_GUARDED_BY(latch_);
   PendingReplyQueue pending_replies_ STRAKE_GUARDED_BY(latch_);
