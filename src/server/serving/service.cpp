@@ -189,6 +189,10 @@ std::size_t Service::waiting_bytes(Session& session) {
   return session.holder().mailbox.waiting_bytes() + session.held_bytes();
 }
 
+bool Service::has_read_lease(Session& session, Time now) {
+  return now < session.holder().mailbox.summary().read_lease_end;
+}
+
 void Service::on_forced(Forced forced) {
   state_->post_notices(forced.state);
   if (forced.leading_parts.empty()) return state_->gate().submit(std::move(forced));

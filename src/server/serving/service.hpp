@@ -131,6 +131,8 @@ class Service {
   void on_heartbeat(Session& session, Time heard);
   // The memory of the session's requests whose replies are yet to be begun.
   [[nodiscard]] std::size_t waiting_bytes(Session& session);
+  // Whether its client may still trust its cache, or its claims, without asking.
+  [[nodiscard]] static bool has_read_lease(Session& session, Time now);
   // Starts the memory misses of the session's next message.
   static void warm(const Session& session);
   // Sends what the session has waiting.

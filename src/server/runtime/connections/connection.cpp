@@ -289,7 +289,11 @@ void Connection::await_goodbye() {
   do {
     next_ = {};
   } while (take_in());
-  if (said_goodbye_) close();
+  if (!keeps_read_lease(*session_)) close();
+}
+
+bool Connection::keeps_read_lease(serving::Session& session) const {
+  return !said_goodbye_ && serving::Service::has_read_lease(session, LeaseClock::now());
 }
 
 bool Connection::has_next() {
@@ -394,9 +398,11 @@ void Connection::finish() {
     session.swap(session_);
   }
   next_ = {};
+  // Nothing more is sent, so no renewal can follow this.
+  const bool kept_read_lease = session && keeps_read_lease(*session);
   if (session) host_.use_service([&] { host_.service_.on_close(*session); });
   session.reset();
-  host_.forget(id_, said_goodbye_);
+  host_.forget(id_, kept_read_lease);
 }
 
 }  // namespace strake::server

@@ -62,6 +62,7 @@ class Connection final : public Task, public serving::Transport {
   [[nodiscard]] NextMessages::Course look_ahead();
   void start_held_view();
   void await_goodbye();
+  [[nodiscard]] bool keeps_read_lease(serving::Session& session) const;
   [[nodiscard]] bool has_next();
   // Whether few enough replies are waiting to be built or sent.
   [[nodiscard]] bool may_take_in();

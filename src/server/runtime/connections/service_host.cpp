@@ -75,10 +75,10 @@ ServiceHost::Connections ServiceHost::connections() {
   return connections_;
 }
 
-void ServiceHost::forget(std::uint64_t connection, bool said_goodbye) {
+void ServiceHost::forget(std::uint64_t connection, bool kept_read_lease) {
   const MutexLock lock(mutex_);
   connections_.erase(connection);
-  if (!said_goodbye) last_lost_ = now();
+  if (kept_read_lease) last_lost_ = now();
   note_if_empty();
 }
 

@@ -78,8 +78,8 @@ class ServiceHost final : private serving::Host {
   bool tell_all(const protocol::ServerFrame& frame, Duration pause = {}, Duration longest = {});
   // Drains, and ends each session with `last_words`. It does not wait.
   void dismiss_all(const protocol::Failure& last_words);
-  // Drains, gives each client the notice, and awaits only its Goodbye. Once all have gone,
-  // `on_gone` hears when one last went without that, or Time::min().
+  // Drains, gives each client the notice, and awaits only the Goodbye of those that have a read
+  // lease. Once all have gone, `on_gone` hears when one last went with its lease, or Time::min().
   void recall(const protocol::Failure& notice, std::function<void(Time)> on_gone);
 
  private:
@@ -109,7 +109,7 @@ class ServiceHost final : private serving::Host {
   }
   void respond_to(const Woken& woken);
   [[nodiscard]] Connections connections();
-  void forget(std::uint64_t connection, bool said_goodbye);
+  void forget(std::uint64_t connection, bool kept_read_lease);
   // Needs the mutex.
   void note_if_empty() STRAKE_REQUIRES(mutex_);
 
