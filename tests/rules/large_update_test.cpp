@@ -1,4 +1,5 @@
 // Updates that read or publish many large objects.
+#include "base/probe.hpp"
 #include "rules/stage.hpp"
 
 namespace strake::sim {
@@ -224,6 +225,24 @@ TEST_F(LargeUpdate, APrefetchedLargeObjectIsNotReadStale) {
     EXPECT_EQ(get(txn, q).front() == 'y', get(txn, p).front() == 'y');
     b.write({q}, "0");
   }
+}
+
+TEST_F(LargeUpdate, ARevertTakesNoLockToCompareALargeObject) {
+  std::vector<ObjectId> parts = make(64 * most_locks, 2500);
+  parts.push_back(make(1, 5 * limits::mib).front());
+  const Revision good = b.db.create_revision("good");
+  b.db.update([&](Transaction& txn) {
+    for (const ObjectId id : parts) txn.patch(id, 0, bytes_of("spoilt"));
+  });
+  const auto& escalations = probes().at("locks escalated");
+  const std::uint64_t before = escalations;
+  update_once([&](Transaction& txn) {
+    txn.patch(parts[0], 0, bytes_of("xxxxxx"));  // Only this update knows that it is the same.
+    EXPECT_EQ(txn.revert("p", good).rewritten, parts.size() - 1);
+  });
+  EXPECT_EQ(escalations, before);
+  EXPECT_EQ(truth(parts[1]), std::string(2500, 'x'));
+  EXPECT_TRUE(truth(parts.back()) == std::string(5 * limits::mib, 'x'));
 }
 
 }  // namespace

@@ -62,6 +62,7 @@ class Reverter {
       const auto later = more ? std::ranges::upper_bound(own, ids.back()) : own.end();
       std::vector<ObjectId> all;
       std::set_union(ids.begin(), ids.end(), own.begin(), later, std::back_inserter(all));
+      own_ = {own.begin(), later};
       own.erase(own.begin(), later);
       revert_batch({std::ranges::upper_bound(all, after), all.end()});
     }
@@ -82,6 +83,7 @@ class Reverter {
       }
       ids = ids.subspan(count);
       old_.release();
+      now_.release();
     }
   }
 
@@ -95,12 +97,13 @@ class Reverter {
       if (!object || object->kind != Kind::stub) continue;
       const std::uint64_t size = api::Chunks::size_of(object->bytes);
       bytes += size;
-      if (update_.objects.find(ids[count]) && update_.objects.size(ids[count]) == size) {
+      if (!is_own(ids[count]) && update_.objects.find(ids[count]) &&
+          update_.objects.size(ids[count]) == size) {
         to_compare.push_back(ids[count]);
       }
     }
     api::Objects(old_).prefetch(ids.first(count));
-    update_.objects.prefetch(to_compare);
+    api::Objects(now_).prefetch(to_compare);
     return count;
   }
 
@@ -130,16 +133,22 @@ class Reverter {
     upload->publish(update_, id, is);
   }
 
-  // A large object may have been written and still be the same, as after an earlier revert.
+  [[nodiscard]] bool is_own(ObjectId id) const { return std::ranges::binary_search(own_, id); }
+
+  // A large object may have been written and still be the same, as after an earlier revert. The
+  // update would lock each of its chunks, and so in the end the database.
   bool has_same_bytes(ObjectId id) {
     api::Objects old(old_);
     const std::uint64_t size = old.size(id);
     if (update_.objects.size(id) != size) return false;
+    api::Objects viewed(now_);
+    const bool is_large = update_.objects.get(id).kind == Kind::stub;
+    api::Objects& present = is_large && !is_own(id) ? viewed : update_.objects;
     for (std::uint64_t at = 0; at < size; at += one_.size()) {
       one_.resize(std::min<std::uint64_t>(size - at, reverted_piece_bytes));
       other_.resize(one_.size());
       std::ignore = old.read_range(id, at, one_);
-      std::ignore = update_.objects.read_range(id, at, other_);
+      std::ignore = present.read_range(id, at, other_);
       if (one_ != other_) return false;
     }
     return true;
@@ -149,6 +158,7 @@ class Reverter {
   client::Work& old_;
   client::Work& now_;
   std::optional<ObjectId> part_after_;
+  std::vector<ObjectId> own_;  // Of the present batch.
   Reverted done_;
   std::uint64_t bytes_ = 0;
   std::vector<std::byte> one_;
