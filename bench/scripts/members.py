@@ -217,5 +217,10 @@ class Cluster:
     def await_whole(self):
         until(lambda: self.status().get("can_lose_one"), "all three members are in sync")
 
+    def keep_logs(self, folder, prefix=""):
+        folder.mkdir(parents=True, exist_ok=True)
+        for member in self.members:
+            (folder / (prefix + member.log.name)).write_text(member.said())
+
     def count(self, text):
         return sum(member.said().count(text) for member in self.members)
