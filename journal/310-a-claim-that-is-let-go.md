@@ -28,9 +28,17 @@ With no session to ask, the first state of the next one is the bound. A claim th
 - Any update of such an object can get one `ClaimLost`, even if its bytes did not come from the old draft. A program that meant to overwrite must first read the object.
 - A changed object's record stays until the connection commits to it. Reads take the connection's mutex only for pages that hash like one with a record. Before, all did while any claim was lost.
 
+## What an independent test by a model then found
+
+| | How it showed | Fix | Test, in `LetGoClaim` |
+|---|---|---|---|
+| XA3 | `add` to a left total was refused for ever, since an add never reads | It passes, and does not end the check | `AnAddPassesAndEndsNothing` |
+| | So was a save whose merge read an emptied object by `read_range` | That counts as a read | `AnEmptiedObjectCanBeReadByItsRange` |
+| XA5 | Letting go waited 38 s for a paused server, since its view was rerun | One attempt | `ItDoesNotWaitForAnotherSession` |
+
 ## What it cannot do
 
-A program that ignores `ClaimLost`, reads the object and saves its old draft again looks just like one that has merged. A draft that outlives its connection needs a check-out.
+A program that ignores `ClaimLost`, reads the object and saves its old draft again looks just like one that has merged. One that merges on another connection is refused until it reads on this one, and the guide says so. A draft that outlives its connection needs a check-out.
 
 ## Tests that changed
 

@@ -73,21 +73,19 @@ TEST_F(EndedCheckOut, AFullDiskLetsOneBeForgottenAndKeepsIt) {
   expect_refused(q);
 }
 
-TEST_F(EndedCheckOut, ItLetsADroppedFileBeBroughtBackAndThenCoversItAgain) {
+TEST_F(EndedCheckOut, TheRefusalNamesAWayOutEvenForADroppedFile) {
   const Revision before = c.db.create_revision("before");
   const CheckOutNumber number = tool().check_out(file);
   c.db.forget_check_out(number);
-  const auto revert = [&](Transaction& txn) { txn.revert("p", before); };
-  const auto drop_and_revert = [&](Transaction& txn) {
-    txn.drop_file("p");
-    revert(txn);
-  };
-  EXPECT_THAT(
-      [&] { tool().update(drop_and_revert); },
-      testing::ThrowsMessage<ClaimLost>(testing::HasSubstr(fmt::format("check_in({})", number))));
   c.db.update([](Transaction& txn) { txn.drop_file("p"); });
-  tool().update(revert);
-  expect_refused(p);
+  Database db = tool();
+  const auto revert = [&] { db.update([&](Transaction& txn) { txn.revert("p", before); }); };
+  EXPECT_THAT(revert, testing::ThrowsMessage<ClaimLost>(
+                          testing::HasSubstr(fmt::format("check_in({})", number))));
+  EXPECT_THAT(revert, testing::ThrowsMessage<ClaimLost>(
+                          testing::HasSubstr(fmt::format("check-out purge {}", number))));
+  EXPECT_THROW(db.check_in(number), NotFound);
+  revert();
 }
 
 TEST_F(EndedCheckOut, CheckingItInExcusesOnlyThatSession) {

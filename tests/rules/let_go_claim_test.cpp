@@ -134,5 +134,43 @@ TEST_P(LetGoClaim, AnErasedObjectCanBeRevivedAfterOneRefusal) {
   revive();
 }
 
+TEST_P(LetGoClaim, AnAddPassesAndEndsNothing) {
+  for (const std::size_t size : {8, 100'000}) {
+    b.write({p}, std::string(size, 'B'));
+    let_go(lost);
+    const auto add = [&](Transaction& txn) { txn.add(p, 0, 1); };
+    a.db.update([&](Transaction& txn) {
+      add(txn);
+      add(txn);
+    });
+    EXPECT_TRUE(truth(p).starts_with("DB"));
+    const auto draft_and_adds = [&](Transaction& txn) {
+      add(txn);
+      set(txn, p, "an old draft");
+      add(txn);
+    };
+    EXPECT_THROW(a.db.update(draft_and_adds), ClaimLost);
+    a.write({p}, a.read(p));
+    lost = a.db.claim(p);
+    restart_server();
+  }
+}
+
+TEST_P(LetGoClaim, AnEmptiedObjectCanBeReadByItsRange) {
+  b.write({p}, "");
+  let_go(lost);
+  expect_refused(p);
+  a.db.view([&](View& view) { return view.read_range(p, 0, {}); });
+  a.write({p}, "merged");
+}
+
+TEST_P(LetGoClaim, ItDoesNotWaitForAnotherSession) {
+  a.read(r);
+  a.isolate();
+  EXPECT_LT(timed([&] { let_go(lost); }), 9s);
+  a.rejoin();
+  expect_refused(p);
+}
+
 }  // namespace
 }  // namespace strake::sim

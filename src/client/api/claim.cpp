@@ -1,6 +1,6 @@
 #include <strake/claim.hpp>
 
-#include "api/rerun.hpp"
+#include "api/attempt.hpp"
 
 namespace strake {
 namespace {
@@ -14,8 +14,8 @@ void let_go(const std::shared_ptr<client::Client>& client, protocol::Key claim,
   if (left.empty() || !client->in_touch()) return;
   const client::WaitRecord::Hidden hidden;
   try {
-    api::run_view(client,
-                  [&](const auto& attempt) { attempt->open().work.date_left_claims(left); });
+    api::Attempt view(client);  // With no rerun, which would wait for the next session.
+    view.open().work.date_left_claims(left);
   } catch (const std::exception&) {
     return;  // Later changes to them count too, until the next session begins.
   }

@@ -138,6 +138,7 @@ void Objects::patch(ObjectId id, const Object& old, std::uint64_t offset, Bytes 
 
 void Objects::add(ObjectId id, std::uint64_t offset, std::uint64_t amount) {
   if (work_->add(id, offset, amount)) return;
+  const bool only_adds = work_->has_at_most_added_to(id);
   const Object old = get_for_update(id);
   std::array<std::byte, Adds::integer_size> integer{};
   if (read_range(id, offset, integer) < integer.size()) {
@@ -146,6 +147,7 @@ void Objects::add(ObjectId id, std::uint64_t offset, std::uint64_t amount) {
   }
   store(integer.data(), load<std::uint64_t>(integer.data()) + amount);
   patch(id, old, offset, integer);
+  if (only_adds) work_->note_only_added(id);
 }
 
 void Objects::erase(ObjectId id, const Object& old) {

@@ -110,7 +110,7 @@ std::uint64_t View::size(ObjectId id) { return attempt().open().objects.size(id)
 std::size_t View::read_range(ObjectId id, std::uint64_t offset, std::span<std::byte> into) {
   Attempt::Open& open = attempt().open();
   const std::size_t count = open.objects.read_range(id, offset, into);
-  if (!into.empty()) open.work.note_read(id);
+  if (!into.empty() || open.objects.size(id) == 0) open.work.note_read(id);
   return count;
 }
 

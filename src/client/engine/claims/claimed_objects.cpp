@@ -271,10 +271,12 @@ void ClaimedObjects::for_each_changed(std::span<const Redo> parts, Each each) co
   }
 }
 
-void ClaimedObjects::note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call) {
+void ClaimedObjects::note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call,
+                                 const HashSet<ObjectId>& only_added) {
   OwnCommit commit{id, now, now_, std::move(call)};
-  for_each_changed(commit.call->parts,
-                   [&](const Entry& entry) { commit.changes.push_back(entry); });
+  for_each_changed(commit.call->parts, [&](const Entry& entry) {
+    if (!ignores(entry, only_added)) commit.changes.push_back(entry);
+  });
   if (!commit.changes.empty()) unanswered_.push_back(std::move(commit));
 }
 

@@ -85,8 +85,13 @@ class ClaimedObjects {
   // Call as a session begins, in that state.
   void date_all(State now) noexcept;
 
+  // An add to a left object is not checked, and does not end the check.
+  [[nodiscard]] bool ignores(const Entry& entry, const HashSet<ObjectId>& only_added) const {
+    return only_added.contains(entry.first) && known_.at(entry).left != not_yet;
+  }
   // Call as a commit is about to be sent, in state `now`.
-  void note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call);
+  void note_commit(const TransactionId& id, State now, std::shared_ptr<Call> call,
+                   const HashSet<ObjectId>& only_added);
   // Call after every message from the server.
   void take_replies();
   // A commit to claimed objects whose session ended before it was answered.

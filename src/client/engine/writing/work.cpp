@@ -216,6 +216,9 @@ void Work::erase_lost(PageId page, const Page& known) {
 }
 
 void Work::write_all(PageId page, std::span<WriteSet::Write> writes) {
+  if (!only_added_.empty()) [[unlikely]] {
+    for (const WriteSet::Write& one : writes) only_added_.erase(object_id(page, one.serial));
+  }
   const Lock lock = participant_.lock();
   for (WriteSet::Write& write : writes) {
     const ObjectId id = object_id(page, write.serial);

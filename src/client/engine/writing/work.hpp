@@ -51,6 +51,13 @@ class Work {
       note_read_after_loss(id);
     }
   }
+  // An add that has to read its object is stored as a write. It still replaces nobody's change.
+  [[nodiscard]] bool has_at_most_added_to(ObjectId id) const {
+    return writes_.find(id) == nullptr || only_added_.contains(id);
+  }
+  void note_only_added(ObjectId id) {
+    if (client_.claimed_.may_know(id)) only_added_.insert(id);
+  }
   // In a view: learns which of these were changed before they were left, and forgets the rest.
   void date_left_claims(std::vector<ClaimedObjects::Entry> entries);
   // For hints: in an update it takes no lock, and may give an old version.
@@ -333,6 +340,7 @@ class Work {
   std::uint32_t releases_ = 0;
   std::uint64_t pool_generation_ = 0;  // Of the IdPool that its pages and serials came from.
   HashSet<PageId> pages_added_to_;
+  HashSet<ObjectId> only_added_;  // Of claimed objects.
   HashMap<ObjectId, Sum> sums_;
   std::optional<protocol::CheckOutTerms> check_out_terms_;
   std::optional<protocol::RevisionChange> revision_change_;

@@ -94,6 +94,11 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
   ClaimedObjects& claimed = client_.claimed_;
   std::vector<ClaimedObjects::Entry> entries = claimed.to_check(
       parts, began, client_.counters_.sessions, std::bind_front(&Client::has_claim, &client_));
+  erase_if(only_added_, [&](ObjectId id) {  // Its page may have been cleared since.
+    const WriteSet::Write* write = writes_.find(id);
+    return write == nullptr || !write->kind;
+  });
+  std::erase_if(entries, [&](const auto& entry) { return claimed.ignores(entry, only_added_); });
   if (entries.empty()) return;
   client_.settle_claimed(lock);
   lock.unlock();

@@ -90,7 +90,8 @@ void Work::learn_habits(const Call& commit) {
 bool Work::send_commit(Lock& lock, protocol::Commit request,
                        const std::shared_ptr<Call>& call) noexcept {
   client_.contain([&]() STRAKE_REQUIRES(client_mutex) {
-    if (!client_.claimed_.empty()) client_.claimed_.note_commit(id_, participant_.state(), call);
+    if (!client_.claimed_.empty())
+      client_.claimed_.note_commit(id_, participant_.state(), call, only_added_);
     client_.ask(std::move(request), call, &participant_.footprint());
     learn_habits(*call);
     foresee(lock, *call);

@@ -25,24 +25,13 @@ CheckedOut remainder(const CheckedOut& ended, const HashMap<PageId, ObjectSet>& 
   return left;
 }
 
-// Those that did not exist before it. One that it drops and then brings back is listed twice.
-HashSet<FileId> files_brought_back_by(const Transaction& writer) {
-  HashSet<FileId> files;
-  if (writer.check_outs == nullptr) return files;
-  const protocol::CheckOutTerms& terms = writer.check_outs->terms;
-  files.insert(terms.returned_files.begin(), terms.returned_files.end());
-  for (HashSet<FileId> seen; const FileId file : terms.dropped_files) {
-    if (!seen.insert(file).second) files.erase(file);
-  }
-  return files;
-}
-
 Failure refusal(const CheckedOut& ended, ObjectId object) {
   return {
       Cause::claim_lost,
       fmt::format("{0} ended this account's check-out {1}, so others may have changed object {2}. "
                   "Check {3} out again, or call check_in({1}) on this connection; then read it "
-                  "again and merge",
+                  "again and merge. If no draft is left, an administrator can run `strake "
+                  "check-out purge {1}`",
                   ended.broken_by.value_or(""), ended.number, fmt::underlying(object),
                   ended.files.empty() ? "it" : "its file"),
       object};
@@ -86,10 +75,9 @@ std::optional<Failure> EndedCheckOuts::obstacle(const Session& session,
     if (!named) named.emplace(required.begin(), required.end());
     return standing.account == session.peer.account && named->contains(standing.number);
   };
-  const HashSet<FileId> returned = files_brought_back_by(writer);
   std::optional<Failure> failure;
   writer.for_each_page([&](const PageRedo& redo) {
-    if (failure || returned.contains(space_[extent_of(redo.page)].file)) return;
+    if (failure) return;
     for (const auto& [ended, covered] : ended_.on_page(redo.page)) {
       if (!binds(*ended, session)) continue;
       ObjectSet stale = covered.within(redo.changed());
