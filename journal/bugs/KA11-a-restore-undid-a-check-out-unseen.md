@@ -10,6 +10,9 @@
 
 **Test.** `KeptCheckOuts.OneThatTheArchiveShowsARestoreToUndoRefusesARestartedTool`, which failed without the fix.
 
+An independent test by a model then found two holes (XA6). Checking in an older check-out that the restore had brought back erased the record, so now only a later one does. And damage or a later history hid check-outs with no warning.
+Their tests are `AnOlderOneThatARestoreBringsBackDoesNotStandForOneThatItUndoes` and `ARestoreWarnsIfItCannotReadAllThatItUndoes`.
+
 **Cost.** Such a restore reads the rest of the archive once. It does not look in the archives of later histories.
 
 **What cannot be fixed.** With no archive of that time, as after a restore of a backup alone, `adopt` or `force`, nothing that survives has the check-out.

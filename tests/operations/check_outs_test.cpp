@@ -13,6 +13,11 @@ class KeptCheckOuts : public Operations {
     return line.substr(0, line.find('\n'));
   }
 
+  CommitNumber write(const char* text) {
+    return db.update_numbered([&](Transaction& tx) { tx.write(parts.back(), bytes_of(text)); })
+        .commit.value();
+  }
+
   Database ana = Database::connect(server.add_user("ana", "read-write"));
 };
 
@@ -132,6 +137,38 @@ TEST_F(KeptCheckOuts, OneThatTheArchiveShowsARestoreToUndoRefusesARestartedTool)
   EXPECT_EQ(tool->check_outs().size(), 1U);
   std::ignore = tool->check_out(parts[1]);
   set(*tool, parts[1], "merged");
+}
+
+TEST_F(KeptCheckOuts, AnOlderOneThatARestoreBringsBackDoesNotStandForOneThatItUndoes) {
+  const std::string url = server.add_user("cy", "read-write");
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  const CheckOutNumber older = Database::connect(url).check_out(parts[0]);
+  const std::string until = std::to_string(write("last"));
+  Database::connect(url).check_in(older);
+  std::ignore = Database::connect(url).check_out(parts[0]);
+  replace_database({"restore", "--archive", archive, "--until", until, backup});
+  Database::connect(url).check_in(older);
+  Database tool = Database::connect(url);
+  EXPECT_THROW(set(tool, parts[0], "old draft"), ClaimLost);
+}
+
+TEST_F(KeptCheckOuts, ARestoreWarnsIfItCannotReadAllThatItUndoes) {
+  ASSERT_THAT(ask({"backup", backup}), succeeds());
+  const std::string until = std::to_string(write("last"));
+  for (const char* text : {"undone", "rotten", "later"}) write(text);
+  server.stop();
+  const auto restore = [&](const char* folder) {
+    return run_strake({"restore", "--archive", archive, "--until", until, "--trial", backup,
+                       scratch.path() / folder})
+        .err;
+  };
+  EXPECT_THAT(restore("first"), testing::Not(HasSubstr("check-outs")));
+  for (const auto& file : fs::recursive_directory_iterator(archive)) {
+    const std::size_t at =
+        file.is_regular_file() ? read_file(file).find("rotten") : std::string::npos;
+    if (at != std::string::npos) flip_byte(file, at);
+  }
+  EXPECT_THAT(restore("second"), HasSubstr("the check-outs that it undoes"));
 }
 
 }  // namespace

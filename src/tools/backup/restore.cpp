@@ -150,7 +150,8 @@ class Restorer {
           "that one, if there is any";
     }
     if (until_) {
-      auto warning = keep_undone_check_outs(database_, extents_, own, reached_.commit);
+      auto warning =
+          keep_undone_check_outs(database_, extents_, own, reached_.commit, later.lacks_commits());
       if (warning) reached_.warnings.push_back(*std::move(warning));
     }
     note_unconfirmed(own);

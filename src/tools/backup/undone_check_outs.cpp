@@ -13,15 +13,20 @@ using core::CheckedOut;
 using Slots = std::map<core::CheckOutSlot, CheckedOut>;
 
 // Of the slots that commits after `last` wrote, as the archive ends. Each writes a slot whole.
-Slots written_after(const ArchiveReader& archive, CommitNumber last) {
+// Sets `unread` to the first commit that cannot be read, if there is one.
+Slots written_after(const ArchiveReader& archive, CommitNumber last,
+                    std::optional<CommitNumber>& unread) {
   Page page;
   archive.skim(last + 1, [&](const WholeCommit& commit) {
+    if (!unread && commit.number != last + 1) unread = last + 1;
+    last = commit.number;
     for (const Redo& part : commit.parts) {
       for (const PageRedo& redo : part.pages()) {
         if (redo.page == check_out_page) page = apply_redo(page, {&redo.records, 1});
       }
     }
   });
+  if (!unread && archive.end() && archive.end()->through.number > last) unread = last + 1;
   Slots slots = core::read_slots(page);
   slots.erase(slots.lower_bound(core::first_mark_slot), slots.end());
   return slots;
@@ -44,16 +49,21 @@ bool cut_down(CheckedOut& check_out, std::span<const Extent> extents,
 
 std::optional<std::string> keep_undone_check_outs(NewDatabase& database,
                                                   std::span<const Extent> extents,
-                                                  const ArchiveReader& archive, CommitNumber last) {
+                                                  const ArchiveReader& archive, CommitNumber last,
+                                                  bool went_on) {
   const auto warning = [](std::string_view why) {
     return fmt::format(
         "the check-outs that it undoes may not all refuse their owners' old drafts: {}", why);
   };
   Slots later;
   Slots restored;
+  std::optional<std::string> doubt;
+  if (went_on) doubt = warning("it does not look for those of later histories");
   try {
-    later = written_after(archive, last);
-    if (later.empty()) return std::nullopt;
+    std::optional<CommitNumber> unread;
+    later = written_after(archive, last, unread);
+    if (unread) doubt = warning(fmt::format("commit {} cannot be read in the archive", *unread));
+    if (later.empty()) return doubt;
     const Snapshot state = database.flush().state;
     restored = core::read_slots(database.store().read(check_out_page, state, /*bulk=*/false));
   } catch (const std::runtime_error& error) {
@@ -81,7 +91,7 @@ std::optional<std::string> keep_undone_check_outs(NewDatabase& database,
   }
   if (redo.size() > 0) database.commit(std::array{redo.finish()});
   if (bytes > limits::check_out_bytes) return warning("there is no room for them");
-  return std::nullopt;
+  return doubt;
 }
 
 }  // namespace strake::backup

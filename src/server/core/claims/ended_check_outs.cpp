@@ -111,7 +111,8 @@ EndedCheckOuts::Edits EndedCheckOuts::superseded_by(const CheckedOut& going) con
     for (const CheckedOut* ended : ended_.in_file(file)) near[ended->number] = ended;
   }
   for (const auto& [number, ended] : near) {
-    if (ended->account != going.account) continue;
+    // A restore can bring back an older one, whose holder has merged nothing since.
+    if (ended->account != going.account || going.since < ended->since) continue;
     CheckedOut left = remainder(*ended, objects, going.files, space_);
     const std::size_t runs = left.objects.size() + left.files.size();
     if (runs > limits::check_out_runs) continue;  // No slot could hold it.

@@ -10,7 +10,7 @@ namespace strake::core {
 //
 // 1. The account's commit to what one covers is refused, unless it requires or relies on a standing
 //    check-out of that, or its session has asked to check the ended one in.
-// 2. One loses whatever is covered by another check-out of the account, as that is checked in or
+// 2. One loses whatever is covered by a later check-out of the account, as that is checked in or
 //    ends. It goes once nothing is left of it, or an administrator purges it.
 class EndedCheckOuts {
  public:
