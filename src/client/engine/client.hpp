@@ -238,6 +238,9 @@ class Client final : private Link::Listener {
   [[nodiscard]] bool has_claim(protocol::Key claim) const STRAKE_REQUIRES(client_mutex);
   // Call as the program is about to get ClaimLost, or false from held().
   void tell_of_loss(protocol::Key claim) STRAKE_REQUIRES(client_mutex);
+  [[nodiscard]] bool may_have_claimed(ObjectId id) const STRAKE_UNCHECKED {
+    return claimed_.may_know(id);  // That call needs no mutex.
+  }
   void look_for_lost_claims() STRAKE_REQUIRES(client_mutex);
   // Says whether the server had to be told.
   bool give_up(protocol::Key claim) noexcept STRAKE_REQUIRES(client_mutex);

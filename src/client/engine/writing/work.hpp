@@ -56,7 +56,7 @@ class Work {
     return writes_.find(id) == nullptr || only_added_.contains(id);
   }
   void note_only_added(ObjectId id) {
-    if (client_.claimed_.may_know(id)) only_added_.insert(id);
+    if (client_.may_have_claimed(id)) only_added_.insert(id);
   }
   // In a view: learns which of these were changed before they were left, and forgets the rest.
   void date_left_claims(std::vector<ClaimedObjects::Entry> entries);

@@ -24,7 +24,7 @@ namespace {
 }  // namespace
 
 void Work::note_read_after_loss(ObjectId id) {
-  if (!client_.claimed_.may_know(id)) return;
+  if (!client_.may_have_claimed(id)) return;
   const Lock lock = participant_.lock();
   if (!client_.claimed_.knows(id) || writes_.find(id) != nullptr) return;
   if (participant_.footprint().failure || participant_.current() == nullptr) return;
@@ -79,7 +79,10 @@ void Work::date_left_claims(std::vector<ClaimedObjects::Entry> entries) {
   Lock lock = participant_.lock();
   client_.settle_claimed(lock);
   ClaimedObjects& claimed = client_.claimed_;
-  std::erase_if(entries, [&](const auto& entry) { return !claimed.is_checked(entry); });
+  std::erase_if(entries, [&](const auto& entry) {
+    client_mutex.assume_held();
+    return !claimed.is_checked(entry);
+  });
   const std::vector<LastChange> changes = last_changes_to(lock, entries);
   const std::uint64_t restores = client_.counters_.restores;
   for (auto change = changes.begin(); const ClaimedObjects::Entry& entry : entries) {
@@ -98,7 +101,10 @@ void Work::check_lost_claims(Lock& lock, std::span<const Redo> parts,
     const WriteSet::Write* write = writes_.find(id);
     return write == nullptr || !write->kind;
   });
-  std::erase_if(entries, [&](const auto& entry) { return claimed.ignores(entry, only_added_); });
+  std::erase_if(entries, [&](const auto& entry) {
+    client_mutex.assume_held();
+    return claimed.ignores(entry, only_added_);
+  });
   if (entries.empty()) return;
   client_.settle_claimed(lock);
   lock.unlock();
