@@ -60,7 +60,7 @@ TEST_F(InheritedAccounts, AreImportedWholeAndTheirFilesRemoved) {
   for (const auto& entry : fs::directory_iterator(db)) {
     EXPECT_THAT(entry.path().filename().string(), testing::Not(testing::StartsWith("accounts")));
   }
-  EXPECT_EQ(root().at(20), 6) << "older servers refuse this format";
+  EXPECT_EQ(root().at(20), 7) << "older servers refuse this format";
 }
 
 TEST_F(InheritedAccounts, AreListedWithoutAnUpgrade) {
