@@ -158,7 +158,7 @@ class OnACappedDisk : public testing::Test {
     if (!cleaner.job.idle(now)) return;
     if (cleaner.batch) backlog.hand_back(*std::exchange(cleaner.batch, {}), /*cleaned=*/true);
     folded += std::exchange(cleaner.unforeseen, 0);
-    give_way.update(slack, /*commits_wait=*/false);
+    give_way.update(slack, /*urgent=*/false, now);
     if (pacer.allows(target, folded, give_way.debt()) && !give_way.now()) {
       cleaner.batch = backlog.take(pacer.write_size() / bytes_per_change + 1);
     }

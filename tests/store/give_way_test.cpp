@@ -101,8 +101,8 @@ TEST_F(BusyDisk, WorkGoesOnBeforeCommitsAreSlowedAndThenCatchesUpGently) {
   rig.restart();
 }
 
-TEST_F(BusyDisk, NothingGivesWayOnceCommitsWaitForIt) {
-  while (backlog() < rig.store->status().backlog_limit / 4 * 3) {
+TEST_F(BusyDisk, NothingGivesWayWhileTheCleanerIsBehind) {
+  while (backlog() < rig.store->status().backlog_limit / 10 * 7) {
     rig.commit(Rig::put(object_id(rig.draw(pages), 1), std::string(3000, 'y')));
   }
   rig.store->maintain();
@@ -121,6 +121,24 @@ TEST_F(BusyDisk, ABusyStoreGrowsItsFilesInLargeSteps) {
   EXPECT_GT(calls.new_segments, 3 * calls.forces_of_new_names);
   EXPECT_GT(rig.store->status().disk_bytes - before,
             calls.page_file_growths * 2 * rig.options.slab_bytes);
+}
+
+// Garbage then lies in the room that is kept for unfolded redo, and has to make way for it.
+TEST_F(BusyDisk, WhatWasAdmittedIsFoldedThoughTheDiskThenFills) {
+  edit(6000);
+  const std::uint64_t live = rig.store->status().live_bytes;
+  for (PageId page = pages;; ++page) {
+    while (rig.store->make_room()) {
+    }
+    if (rig.try_append(Rig::put(object_id(page, 0), std::string(7000, 'z'))) != Admission::granted)
+      break;
+    rig.flush_all();
+  }
+  rig.disk.set_capacity(rig.disk.used_bytes());
+  rig.idle();
+  EXPECT_EQ(backlog(), 0);
+  EXPECT_GT(rig.store->status().live_bytes, live);
+  rig.restart();
 }
 
 TEST_F(BusyDisk, NoPowerCutWhileSegmentsAreAddedTogetherLosesAnything) {

@@ -164,8 +164,8 @@ TEST(LogDriver, HasOtherWorkGiveWayFromAStallUntilTheLogIsCalmOrStandsStill) {
   EXPECT_FALSE(commit_in(300us));
 
   EXPECT_TRUE(commit_in(50ms));
-  log.time += LogDriver::cap_after;
-  log.run();
+  log.rig.disk.set_now(log.rig.disk.now() + 1s);  // The driver may be waiting for an archive.
+  log.rig.store->maintain();
   EXPECT_FALSE(log.rig.store->gives_way());
 }
 

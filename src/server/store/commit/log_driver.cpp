@@ -158,7 +158,6 @@ void LogDriver::index() {
 void LogDriver::cap() {
   store_.cap_log();
   const Latched latched(latch_);
-  store_.note_disk(pace_.disk_state(never));  // Nothing need give way to a log that stands still.
   cap_at_ = never;
   forcing_ = false;
 }

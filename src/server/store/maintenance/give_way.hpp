@@ -2,6 +2,7 @@
 #include <atomic>
 
 #include "base/mutex.hpp"
+#include "base/time.hpp"
 #include "store/state/backlog.hpp"
 
 namespace strake::storage {
@@ -17,18 +18,20 @@ class GiveWay {
   explicit GiveWay(const Backlog& backlog) : backlog_(backlog) {}
 
   void note_log(bool stalling) { stalling_ = stalling; }
-  // `slack` is the most that the debt may be. Nothing gives way while commits wait for that work.
-  void update(std::uint64_t slack, bool commits_wait);
+  // `slack` is the most that the debt may be. Nothing gives way while that work is urgent, or
+  // while the log stands still, as it may for an archive.
+  void update(std::uint64_t slack, bool urgent, Time now);
 
-  [[nodiscard]] bool now() const { return stalling_ && has_slack_; }
+  [[nodiscard]] bool now() const { return stalling_ && may_wait_; }
   [[nodiscard]] std::uint64_t debt() const { return debt_; }
 
  private:
   const Backlog& backlog_;
   Mutex mutex_;
   std::uint64_t weight_noted_ STRAKE_GUARDED_BY(mutex_) = 0;
+  Time grown_ STRAKE_GUARDED_BY(mutex_);  // When that last rose.
   std::atomic<std::uint64_t> debt_ = 0;
-  std::atomic<bool> has_slack_ = false;
+  std::atomic<bool> may_wait_ = false;
   std::atomic<bool> stalling_ = false;
 };
 

@@ -37,7 +37,8 @@ void Maintenance::share_memory() {
   const std::uint64_t backlog = contents_.backlog.weight();
   // The holes that evicted pages leave are no use to the backlog, so it keeps room for its slack.
   // Most of that fits under the target, which it seldom reaches.
-  const std::uint64_t room = backlog_target_ + slack() / 3;
+  const std::uint64_t room =
+      backlog_target_ + std::min(slack() / 3, contents_.index.budget().margin() / 2);
   const std::uint64_t spare = tail_memory_.trim(excess(room, backlog));
   contents_.index.balance_memory(backlog + spare, room,
                                  options_.measure_heap ? options_.measure_heap() : std::nullopt);
@@ -56,10 +57,10 @@ void Maintenance::note_disk(DiskState state) {
   give_way_.note_log(state.stalling);
 }
 
-// It ends where commits would be slowed, or where current pages would have to leave memory.
+// It ends where commits would be slowed, or where the cache would lose much.
 std::uint64_t Maintenance::slack() const {
   const std::uint64_t most = std::min(WriteThrottle::free_until(backlog_limit_),
-                                      backlog_target_ + contents_.index.budget().margin());
+                                      backlog_target_ + 2 * contents_.index.budget().margin());
   return excess(most, usual_backlog());
 }
 
@@ -120,9 +121,10 @@ void Maintenance::survey() {
       excess(old, options_.old_version_bytes_when_short()) + contents_.index.unswept_bytes(),
       [&] { return others_only_read() && cleaner_.readers().reads_ended() == reads_ended; });
   space_.note_follower(tail_.held_bytes() > log_.forced() % segments_.size());
-  const bool commits_wait = space_.wants_room() ||
-                            contents_.backlog.weight() >= WriteThrottle::free_until(backlog_limit_);
-  give_way_.update(slack(), commits_wait);
+  const std::uint64_t too_long =
+      std::min(backlog_target_ + give_way_.debt(), WriteThrottle::free_until(backlog_limit_));
+  give_way_.update(slack(), space_.wants_room() || contents_.backlog.weight() >= too_long,
+                   disk_.steady_now());
   space_.note_pinned_log(tail_.pinned_from());
   sharing_memory_.take([&] { return share_memory_if_due(); });
 }
