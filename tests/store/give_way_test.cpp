@@ -112,6 +112,20 @@ TEST_F(BusyDisk, NothingGivesWayWhileTheCleanerIsBehind) {
   edit(1);
 }
 
+TEST_F(BusyDisk, NoDebtLetsTheCleanerRestWhileCommitsAreSlowed) {
+  rig.store->note_disk({.stalling = true});
+  edit(1000);
+  const std::uint64_t slowed_from = rig.store->status().backlog_limit / 4 * 3;
+  while (backlog() <= slowed_from / 10 * 11) {
+    rig.disk.set_now(rig.disk.now() + std::chrono::seconds(1));
+    rig.store->make_room();
+    rig.try_append(Rig::put(object_id(rig.draw(pages), 1), std::string(3000, 'y')));
+    rig.flush_all();
+  }
+  rig.settle();
+  EXPECT_LE(backlog(), slowed_from);
+}
+
 TEST_F(BusyDisk, ABusyStoreGrowsItsFilesInLargeSteps) {
   rig.store->note_disk({.slow = true});
   const Snapshot old = rig.store->newest();

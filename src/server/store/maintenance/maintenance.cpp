@@ -61,7 +61,7 @@ void Maintenance::note_disk(DiskState state) {
 std::uint64_t Maintenance::slack() const {
   const std::uint64_t most = std::min(WriteThrottle::free_until(backlog_limit_),
                                       backlog_target_ + 2 * contents_.index.budget().margin());
-  return excess(most, usual_backlog());
+  return excess(most, Pacer::longest_backlog(backlog_target_));
 }
 
 // What the jobs of one step came to.

@@ -43,7 +43,7 @@ class Maintenance {
   [[nodiscard]] std::uint64_t backlog_limit() const { return backlog_limit_; }
   // Whether the backlog is longer than the cleaner means it to be.
   [[nodiscard]] bool is_behind() const {
-    return contents_.backlog.weight() >= usual_backlog() + give_way_.debt();
+    return contents_.backlog.weight() >= backlog_target_ / 16 * 15 + give_way_.debt();
   }
   // What it leaves alone for the other members of a cluster.
   [[nodiscard]] Holds& holds() { return holds_; }
@@ -75,8 +75,7 @@ class Maintenance {
   [[nodiscard]] bool others_only_read() const;
   void survey();
   void share_memory();
-  [[nodiscard]] std::uint64_t usual_backlog() const { return backlog_target_ / 16 * 15; }
-  // What the backlog may grow by from there, while work gives way.
+  // What the backlog may grow by while work gives way.
   [[nodiscard]] std::uint64_t slack() const;
   Progress share_memory_if_due();
   void resize_files(bool eager, Tally& tally);

@@ -20,6 +20,10 @@ constexpr std::uint64_t plans_per_backlog = 256;
 
 }  // namespace
 
+std::uint64_t Pacer::longest_backlog(std::uint64_t backlog_target) {
+  return static_cast<std::uint64_t>(static_cast<double>(backlog_target) * fold_flat_out) + 1;
+}
+
 bool Pacer::allows(std::uint64_t backlog_target, std::uint64_t folded, std::uint64_t debt) {
   const double fullness = static_cast<double>(excess(backlog_.weight(), debt)) / backlog_target;
   const double urgency = (fullness - fold_faster) / (fold_flat_out - fold_faster);

@@ -25,6 +25,9 @@ class Pacer {
   [[nodiscard]] bool allows(std::uint64_t backlog_target, std::uint64_t folded,
                             std::uint64_t debt = 0);
 
+  // With more than this, besides the debt, it is always time.
+  [[nodiscard]] static std::uint64_t longest_backlog(std::uint64_t backlog_target);
+
   void note_disk(bool slow) { slow_ = slow; }
   [[nodiscard]] bool disk_is_quick() const { return !slow_; }
   [[nodiscard]] std::uint64_t write_size() const { return disk_is_quick() ? batch_ / 8 : batch_; }
