@@ -263,7 +263,7 @@ void Editor::put(const Tree& tree, const Tree::Spot& spot, Item item, bool room_
   const PageId page = page_of(spot.bucket.id());
   tree.work().routes().note_placed(tree.root(), serial_of(spot.bucket.id()), page);
   const std::size_t size = tree.work().page_size(page);
-  const bool full = size > limits::page + (limits::page / 16);
+  const bool full = size > full_leaf;
   const std::size_t own = added_[page] += item.footprint();
   // With the turn, others are waiting for it to split the leaf.
   const bool spills =

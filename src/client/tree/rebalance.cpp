@@ -20,6 +20,8 @@ constexpr std::size_t many_tasks = 8;
 constexpr Duration longest_splitting_ahead = std::chrono::milliseconds(500);
 constexpr std::uint32_t retries_for_most_patience = 20;
 constexpr std::size_t merges_per_commit = 256;
+// Inserters who have waited for a split come in a bunch, so a leaf grows unevenly.
+constexpr Duration between_looks = std::chrono::milliseconds(20);
 constexpr std::size_t new_leaf = 1;  // Any page that has a header is larger.
 // Some 500 short keys.
 constexpr std::size_t widest_scanned = limits::page * 3 / 2;
@@ -65,10 +67,8 @@ class Round {
   void perform(RebalanceTask task) {
     const auto [leaf, page] = Tree(view_, task.root).whole_leaf(task.key, &read_);
     if (task.recurs && leaf.page != task.crowded) return;  // Another has split it.
-    if (task.last_size != 0 && leaf.donor != 0 && page.size() > task.last_size) {
-      task.last_size = page.size();
-      return waiting_.push_back(task);
-    }
+    if (task.last_size != 0 && leaf.donor == 0) return;    // Or has drained it.
+    if (task.last_size != 0 && page.size() > task.last_size) return put_off(task, page.size());
     task.last_size = 0;
     Contents contents(view_, leaf, page);
     const std::vector<Key> cuts = cuts_for(task, leaf, contents);
@@ -102,8 +102,7 @@ class Round {
     // Keys are pouring into the last leaf, whose drain would hold all their inserters up again.
     if (task.recurs && task.key >= cuts.front() &&
         (leaf.donor != 0 || contents.footprint() > overdue_leaf)) {
-      waiting_.push_back(std::move(next_.back()));
-      waiting_.back().last_size = new_leaf;
+      put_off(std::move(next_.back()), new_leaf);
       next_.pop_back();
     }
   }
@@ -118,6 +117,12 @@ class Round {
   }
 
  private:
+  void put_off(RebalanceTask task, std::size_t size) {
+    task.last_size = size;
+    task.not_before = view_.client().now() + between_looks;
+    waiting_.push_back(std::move(task));
+  }
+
   // Keys that are coming beyond the leaf go to a task of their own.
   std::vector<Key> cuts_for(RebalanceTask& task, const Leaf& leaf, Contents& contents) {
     if (task.coming.empty() && contents.footprint() <= limits::page) return {};
@@ -268,11 +273,15 @@ std::vector<RebalanceTask> rebalance(client::Client& client,
       std::ranges::move(rebalance_together(client, std::move(some)), std::back_inserter(lost));
     };
     // Each busy leaf has its own turn, and its header is not held while another leaf is awaited.
-    for (const RebalanceTask& task : tasks) {
-      if (task.recurs) add({task});
+    std::vector<RebalanceTask> rest;
+    for (RebalanceTask& task : tasks) {
+      if (task.recurs) {
+        add({std::move(task)});
+      } else {
+        (client.now() < task.not_before ? lost : rest).push_back(std::move(task));
+      }
     }
-    std::erase_if(tasks, std::mem_fn(&RebalanceTask::recurs));
-    add(std::move(tasks));
+    add(std::move(rest));
     return lost;
   } catch (const std::exception&) {
     return {};

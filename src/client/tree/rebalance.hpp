@@ -22,6 +22,7 @@ struct RebalanceTask {
   // If not zero, keys were pouring into the leaf, whose page had this size. It waits while that
   // grows.
   std::size_t last_size = 0;
+  Time not_before = Time::min();
   std::span<const Item> coming{};  // Sorted keys, from `key` on, that it is to make room for.
 };
 

@@ -1,5 +1,6 @@
 #include "engine/cache/leaf_reads.hpp"
 
+#include "engine/cache/leaf_sizes.hpp"
 #include "model/bucket.hpp"
 #include "model/stub.hpp"
 
@@ -18,11 +19,12 @@ Unlocked unlocked_reads(const Part& part, bool has_header, bool calm) {
   // Whoever reshapes the leaf must first ask for that lock, and the answer discloses every read.
   if (has_header) return calm ? Unlocked::absences : Unlocked::keys;
   const Page& image = part.image;
-  const bool no_upkeep_is_due = part.page_size > tree::thin_node && part.page_size <= limits::page;
   const bool has_keys = image.lower_bound(tree::first_bucket_serial) < image.count();
-  if (!no_upkeep_is_due || !has_keys) return Unlocked::nothing;
-  return calm && tree::donor_in(image.find(tree::header_serial)) == 0 ? Unlocked::absences
-                                                                      : Unlocked::keys;
+  if (!has_keys || part.page_size > tree::full_leaf) return Unlocked::nothing;
+  // A thin leaf that has been used again and again is likely to have no neighbour to merge with.
+  if (calm && tree::donor_in(image.find(tree::header_serial)) == 0) return Unlocked::absences;
+  const bool no_upkeep_is_due = part.page_size > tree::thin_node && part.page_size <= limits::page;
+  return no_upkeep_is_due ? Unlocked::keys : Unlocked::nothing;
 }
 
 bool is_key_at_home(const Page& leaf, Serial serial) {

@@ -1,13 +1,6 @@
 #pragma once
+#include "engine/cache/leaf_sizes.hpp"
 #include "model/bucket.hpp"
-#include "model/limits.hpp"
-
-namespace strake::tree {
-
-// Upkeep that keeps up with a leaf's inserters splits it before it has grown to this.
-inline constexpr std::size_t overdue_leaf = limits::page * 5 / 4;
-
-}  // namespace strake::tree
 
 namespace strake::client {
 

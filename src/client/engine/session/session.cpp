@@ -35,11 +35,7 @@ bool is_loading_keys(const Footprint& update, const PageRequest& request) {
 
 // Whether others are unlikely to fill the leaf and split it before an update's next message. A leaf
 // at a busy end seldom lasts for a second use.
-bool is_calm(const Usage& leaf, Time now) {
-  constexpr unsigned many_changes_a_second = 8;
-  return leaf.credit > 2 && now >= leaf.busy_until &&
-         (!leaf.has_lately_changed(now) || leaf.recent_changes < many_changes_a_second);
-}
+bool is_calm(const Usage& leaf, Time now) { return leaf.credit > 2 && now >= leaf.busy_until; }
 
 // The kind of reply that answers a request.
 struct ExpectedReply {
