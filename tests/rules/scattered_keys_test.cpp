@@ -205,6 +205,26 @@ TEST_F(K3, ALookupAwaitsACommitThatSplitsTheLeafAndAddsTheKey) {
   EXPECT_EQ(found.get(), q);
 }
 
+// After a stall of the disk, a crowd of them finds the end of an index overfull.
+TEST_F(ManyKeys, ThoseWhoAddAFewDefeatNobodyWhileALeafCannotBeSplit) {
+  server.options.core.first_patience = 30ms;
+  server.options.core.session_lease = 10min;
+  load(0, ordered);
+  apply_settings();
+  Transaction silent = c.db.begin();
+  silent.bind(index, "silent", p);
+  c.exchange();
+  c.hold(to_server);
+  for (int first = 0; first < 7000; first += 35) {
+    b.db.update([&](Transaction& txn) {
+      for (int i = first; i < first + 35; ++i) txn.bind(index, ordered(i), p);
+    });
+  }
+  c.rejoin();
+  EXPECT_EQ(counter("overrulings"), 0);
+  EXPECT_NO_THROW(silent.commit());
+}
+
 // Each edit replaces some of its client's keys with ones that rise with time. The newest keys are
 // replaced so soon that any large drain finds one of them locked.
 TEST_F(ManyKeys, ACrowdAtARisingEndSeldomLosesToItsSplits) {

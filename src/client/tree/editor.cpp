@@ -236,8 +236,9 @@ bool Editor::make_room(const Tree& tree, std::span<const Item> items) {
     } while (count < items.size() && tree.likely_leaf(items[count].key) == leaf);
     const std::span coming = items.first(count);
     items = items.subspan(count);
-    // Batches fill a leaf faster than upkeep can empty it, so they wait sooner than single keys.
-    if (count == 1 ? may_spill(size, size - before) : size <= spilled_leaf) continue;
+    // Batches fill a leaf faster than upkeep can empty it, so they wait sooner than a few keys.
+    const bool few = count == 1 || size - before <= limits::page / 4;
+    if (few ? may_spill(size, size - before) : size <= spilled_leaf) continue;
 
     tasks.push_back({.root = tree.root(),
                      .key = std::string(coming.front().key),

@@ -34,7 +34,17 @@ std::span<const Key> cuts_above(std::span<const Item> in_donor, std::span<const 
 }
 
 RebalanceTask follow_up(const RebalanceTask& task, Key key) {
-  return {.root = task.root, .key = std::string(key), .is_new = true};
+  return {
+      .root = task.root, .key = std::string(key), .is_new = true, .is_heir = task.coming.empty()};
+}
+
+// Whether others seem to be adding keys to a leaf that has been split off. They would all wait for
+// its drain, which would keep their next split waiting too.
+bool is_filling(const RebalanceTask& task, const Leaf& leaf, const Page& page,
+                const Contents& contents) {
+  if (task.last_size != 0) return page.size() > task.last_size;
+  return task.is_heir && leaf.donor != 0 &&
+         (page.size() > limits::page / 4 || contents.footprint() > overdue_leaf);
 }
 
 // A view reads the items, so that the update locks no more than it changes. Were it to lock a
@@ -68,9 +78,10 @@ class Round {
     const auto [leaf, page] = Tree(view_, task.root).whole_leaf(task.key, &read_);
     if (task.recurs && leaf.page != task.crowded) return;  // Another has split it.
     if (task.last_size != 0 && leaf.donor == 0) return;    // Or has drained it.
-    if (task.last_size != 0 && page.size() > task.last_size) return put_off(task, page.size());
-    task.last_size = 0;
     Contents contents(view_, leaf, page);
+    if (is_filling(task, leaf, page, contents)) return put_off(std::move(task), page.size());
+    task.is_heir = false;
+    task.last_size = 0;
     const std::vector<Key> cuts = cuts_for(task, leaf, contents);
     if (leaf.donor == 0) find_heirs(task, leaf, page);
     const bool may_merge = cuts.empty() && !task.is_new;
@@ -91,13 +102,13 @@ class Round {
     std::vector<Item> left;  // They point into it.
     collect(donor, leaf.bounds, left);
     const std::span<const Key> clear = cuts_above(left, cuts);
-    if (leaf.donor != 0 && (!task.recurs || clear.empty())) {
+    if (leaf.donor != 0 && (clear.empty() || !task.coming.empty())) {
       drain(tree, leaf, left);
       if (!cuts.empty() || may_merge) next_.push_back(task);
       return;
     }
     divide(tree, leaf, clear);
-    if (leaf.donor != 0) next_.push_back(follow_up(task, leaf.bounds.low));
+    if (leaf.donor != 0) next_.emplace_back(follow_up(task, leaf.bounds.low)).is_heir = false;
     for (const Key cut : clear) next_.push_back(follow_up(task, cut));
     // Keys are pouring into the last leaf, whose drain would hold all their inserters up again.
     if (task.recurs && task.key >= cuts.front() &&
@@ -151,7 +162,6 @@ class Round {
     sort_by_key(strays);
     for (auto next = strays.begin(); next != strays.end();) {
       next_.push_back(follow_up(task, next->key));
-      if (task.recurs) next_.back().last_size = limits::page / 4;
       const Tree::WholeLeaf heir = Tree(view_, task.root).whole_leaf(next->key);
       next = std::partition_point(
           next, strays.end(), [&](const Item& item) { return heir.leaf.bounds.covers(item.key); });

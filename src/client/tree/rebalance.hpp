@@ -15,10 +15,11 @@ static_assert(spilled_leaf * 8 <= limits::spilled_page, "concurrent inserters ne
 struct RebalanceTask {
   PageId root = 0;
   std::string key;
-  bool is_new = false;  // It has just been split off, and so is not to be merged again.
-  PageId crowded = 0;   // If not zero, a leaf that many may come to split. They take turns.
-  bool urgent = false;  // It has grown so far that whoever adds to it must wait for this task.
-  bool recurs = false;  // Others add to it all the time, so it is not worth a second try.
+  bool is_new = false;   // It has just been split off, and so is not to be merged again.
+  bool is_heir = false;  // Its page was empty then, and no keys were known to be coming.
+  PageId crowded = 0;    // If not zero, a leaf that many may come to split. They take turns.
+  bool urgent = false;   // It has grown so far that whoever adds to it must wait for this task.
+  bool recurs = false;   // Others add to it all the time, so it is not worth a second try.
   // If not zero, keys were pouring into the leaf, whose page had this size. It waits while that
   // grows.
   std::size_t last_size = 0;
