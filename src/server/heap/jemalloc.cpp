@@ -27,23 +27,18 @@
 #include "heap/idle_memory.hpp"
 #include "heap/ready_memory.hpp"
 
-// All threads share their arenas, so that what any frees every other can use. Large blocks have one
-// of their own, where small ones cannot cut them up (journal/341). Each asks for memory as it needs
-// it. By default a thread trims its cache after each 64 KiB that it allocates, which is every
-// message. Once its own tables are large they get huge pages, since freeing a block looks it up
-// there. The last line repeats defaults, so as to outrank an /etc/malloc.conf that would hold more
-// memory.
+// One arena, so that what any thread frees every other can use. It asks for memory as it needs it.
+// By default a thread trims its cache after each 64 KiB that it allocates, which is every message.
+// Once its own tables are large they get huge pages, since freeing a block looks it up there.
+// The last line repeats defaults, so as to outrank an /etc/malloc.conf that would hold more memory.
 const char* malloc_conf =
-    "narenas:1,retain:false,oversize_threshold:262144,tcache_max:131072,lg_extent_max_active_fit:"
-    "64,"
+    "narenas:1,retain:false,oversize_threshold:0,tcache_max:131072,lg_extent_max_active_fit:64,"
     "tcache_nslots_small_min:128,tcache_gc_incr_bytes:8388608,metadata_thp:auto,"
     "percpu_arena:disabled,thp:default,muzzy_decay_ms:0";
 
 namespace strake::heap {
 namespace {
 
-constexpr unsigned small_arena = 0;
-constexpr unsigned large_arena = 1;
 constexpr std::size_t region_size = 128 * huge_page;
 constexpr std::size_t longest_lead = 32 * huge_page;
 constexpr std::chrono::milliseconds measuring_interval{50};
@@ -168,21 +163,6 @@ std::size_t statistic(const char* name) {
   return value;
 }
 
-template <class T>
-void configure(unsigned arena, std::string_view setting, T value) {
-  const std::string name = fmt::format("arena.{}.{}", arena, setting);
-  check(mallctl(name.c_str(), nullptr, nullptr, static_cast<void*>(&value), sizeof value) == 0,
-        "jemalloc is the allocator");
-}
-
-// That arena begins with its first block, and by default gives each back as soon as it is free.
-void open_large_arena() {
-  constexpr ssize_t usual_decay_ms = 10'000;
-  void* const block = mallocx(huge_page, 0);
-  if (block != nullptr) dallocx(block, 0);
-  configure(large_arena, "dirty_decay_ms", usual_decay_ms);
-}
-
 std::uint64_t resident_bytes() {
   std::uint64_t mapped = 0;
   std::uint64_t resident = 0;
@@ -198,10 +178,7 @@ std::uint64_t resident_bytes() {
   for (std::uint64_t before = 0;;) {
     const std::uint64_t resident = resident_bytes();
     if (resident + margin > limit) {
-      for (const unsigned arena : {small_arena, large_arena}) {
-        // What is free becomes idle.
-        mallctl(fmt::format("arena.{}.purge", arena).c_str(), nullptr, nullptr, nullptr, 0);
-      }
+      mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);  // What is free becomes idle.
       idle->release(resident + (2 * margin) - limit);
     }
     const bool closing_in =
@@ -229,7 +206,7 @@ void use_own_settings(char** arguments) {
   struct stat link{};
   const bool outranked = variable != nullptr ? std::string_view(variable) != malloc_conf
                                              : lstat("/etc/malloc.conf", &link) == 0;
-  if (!outranked) return open_large_arena();
+  if (!outranked) return;
   // NOLINTNEXTLINE(performance-no-int-to-ptr): that is how the kernel gives it.
   const auto* program = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
   if (setenv("MALLOC_CONF", malloc_conf, 1) == 0) execv(program, arguments);
@@ -269,12 +246,12 @@ void keep_memory_ready(std::uint64_t limit) {
   });
   run_for_ever("strake-trim", [limit] { stay_within(limit); });
 
-  constexpr ssize_t for_ever = -1;
-  open_large_arena();
-  for (const unsigned arena : {small_arena, large_arena}) {
-    configure(arena, "extent_hooks", &hooks);
-    configure(arena, "dirty_decay_ms", for_ever);
-  }
+  extent_hooks_t* chosen = &hooks;
+  ssize_t for_ever = -1;
+  check(mallctl("arena.0.extent_hooks", nullptr, nullptr, static_cast<void*>(&chosen),
+                sizeof(void*)) == 0 &&
+            mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &for_ever, sizeof for_ever) == 0,
+        "jemalloc is the allocator");
 }
 
 }  // namespace strake::heap
