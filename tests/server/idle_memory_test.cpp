@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
+#include <thread>
 #include <vector>
 
 #include <gtest/gtest.h>
@@ -90,6 +92,29 @@ TEST_F(Idle, WhatIsReusedHasZerosAndNoLongerGoesBack) {
   idle.release(memory.size());
   EXPECT_EQ(gone(), (Holes{0, 0, 1, 0, 0, 0, 0, 0}));
   EXPECT_EQ(std::ranges::count(memory, in_use), memory.size() - hole);
+}
+
+TEST_F(Idle, WhileOneRangeLeavesOnlyItsOwnReuseWaits) {
+  static std::function<void(IdleMemory::Range)> meanwhile;
+  IdleMemory watched([](IdleMemory::Range range) {
+    meanwhile(range);
+    return IdleMemory::discard(range);
+  });
+  ASSERT_TRUE(watched.keep(hole_at(0, 0)) && watched.keep(hole_at(0, 1)));
+  const auto use = [&](IdleMemory::Range range) {
+    watched.reuse(range);
+    std::ranges::fill(range, in_use);
+  };
+  std::jthread rival;
+  meanwhile = [&](IdleMemory::Range leaving) {
+    ASSERT_EQ(leaving.data(), hole_at(0, 0).data());
+    rival = std::jthread(use, leaving);
+    std::jthread(use, hole_at(0, 1)).join();
+    std::jthread([&] { EXPECT_TRUE(watched.keep(hole_at(1, 0))); }).join();
+  };
+  watched.release(hole);
+  rival.join();
+  EXPECT_EQ(std::ranges::count(memory, in_use), memory.size());
 }
 
 }  // namespace

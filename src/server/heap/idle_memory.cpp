@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <new>
 #include <utility>
 
@@ -15,6 +16,12 @@ namespace {
 
 std::byte* align_down(std::byte* address, std::size_t alignment) {
   return address - (reinterpret_cast<std::uintptr_t>(address) % alignment);
+}
+
+bool overlap(IdleMemory::Range one, IdleMemory::Range other) {
+  constexpr std::less before;
+  return before(one.data(), other.data() + other.size()) &&
+         before(other.data(), one.data() + one.size());
 }
 
 // Calls `each(first, count)` for each run of bits that are set.
@@ -76,6 +83,7 @@ bool IdleMemory::keep(Range range) {
 void IdleMemory::reuse(Range range) {
   for_each_part(range, [&](std::byte* begin, const Units& part) {
     MutexLock lock(mutex_);
+    while (overlap(leaving_, range)) has_left_.wait(lock);
     HugePage* const page = page_at(begin);
     check(page != nullptr, "only memory that was kept is reused");
     const Units resident = page->idle & part;
@@ -93,34 +101,46 @@ void IdleMemory::for_each_idle(Each each) {
   for (Group* group = groups_; group != nullptr; group = group->next) {
     for (std::size_t index = 0; index < group->pages.size(); ++index) {
       if (group->pages[index].idle.none()) continue;
-      each(group->pages[index], group->begin + (index * huge_page));
-      lock.unlock();  // An allocation may be waiting.
+      const HugePage seen = group->pages[index];
+      lock.unlock();
+      each(group->pages[index], group->begin + (index * huge_page), seen);
       lock.lock();
     }
   }
 }
 
-std::size_t IdleMemory::HugePage::release(std::byte* begin) {
-  std::size_t bytes = 0;
-  for_each_run(idle, [&](std::size_t first, std::size_t count) {
-    if (madvise(begin + (first * unit), count * unit, MADV_DONTNEED) != 0) return;
-    idle &= ~run_of<units>(first, count);
-    is_split = true;
-    bytes += count * unit;
-  });
-  return bytes;
+bool IdleMemory::discard(Range range) {
+  return madvise(range.data(), range.size(), MADV_DONTNEED) == 0;
+}
+
+std::size_t IdleMemory::release_run(HugePage& page, Range run, const Units& bits) {
+  MutexLock lock(mutex_);
+  if ((page.idle & bits) != bits) return 0;  // Some has been reused meanwhile.
+  leaving_ = run;
+  lock.unlock();
+  const bool went = discard_(run);
+  lock.lock();
+  if (went) page.idle &= ~bits;
+  page.is_split |= went;
+  leaving_ = {};
+  has_left_.notify_all();
+  return went ? run.size() : 0;
 }
 
 void IdleMemory::release(std::size_t bytes) {
   std::array<std::size_t, units + 2> by_rank{};
-  for_each_idle([&](const HugePage& page, std::byte* /*begin*/) {
-    by_rank[page.rank()] += page.idle.count() * unit;
+  for_each_idle([&](HugePage& /*page*/, std::byte* /*begin*/, const HugePage& seen) {
+    by_rank[seen.rank()] += seen.idle.count() * unit;
   });
   std::size_t least = by_rank.size() - 1;
   for (std::size_t sum = by_rank[least]; sum < bytes && least > 1;) sum += by_rank[--least];
   for (const std::size_t rank : {least + 1, least}) {
-    for_each_idle([&](HugePage& page, std::byte* begin) {
-      if (bytes > 0 && page.rank() >= rank) bytes -= std::min(bytes, page.release(begin));
+    for_each_idle([&](HugePage& page, std::byte* begin, const HugePage& seen) {
+      if (bytes == 0 || seen.rank() < rank) return;
+      for_each_run(seen.idle, [&](std::size_t first, std::size_t count) {
+        const Range run(begin + (first * unit), count * unit);
+        bytes -= std::min(bytes, release_run(page, run, run_of<units>(first, count)));
+      });
     });
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 #include <array>
 #include <bitset>
+#include <condition_variable>
 #include <cstddef>
 #include <span>
 
@@ -21,7 +22,11 @@ class IdleMemory {
  public:
   using Range = std::span<std::byte>;
 
-  IdleMemory() = default;
+  // Gives a range back to the system, and says whether it could.
+  using Discard = bool (*)(Range);
+  static bool discard(Range range);
+
+  explicit IdleMemory(Discard how = discard) : discard_(how) {}
   IdleMemory(const IdleMemory&) = delete;
   IdleMemory& operator=(const IdleMemory&) = delete;
   ~IdleMemory();
@@ -30,7 +35,9 @@ class IdleMemory {
   [[nodiscard]] bool keep(Range range);
   // Hands back some of what it took, filled with zeros.
   void reuse(Range range);
-  // Gives at least so many bytes back to the system, or else all that it has.
+  // Gives at least so many bytes back to the system, or else all that it has. That is slow, so
+  // it holds up no other call, but for one that wants the very range which is leaving. For one
+  // thread at a time.
   void release(std::size_t bytes);
 
  private:
@@ -44,8 +51,6 @@ class IdleMemory {
 
     // Those of a higher rank go back first.
     [[nodiscard]] std::size_t rank() const { return is_split ? units + 1 : idle.count(); }
-    // Says how many bytes went.
-    std::size_t release(std::byte* begin);
   };
   struct Group {
     static constexpr std::size_t bytes = 1024 * huge_page;
@@ -60,11 +65,16 @@ class IdleMemory {
   static void for_each_part(Range range, Each each) STRAKE_UNCHECKED;
   // Null if there is no memory for its record.
   [[nodiscard]] HugePage* page_at(std::byte* begin) STRAKE_REQUIRES(mutex_);
-  // Calls `each(HugePage&, begin)` for those that have idle memory, under the mutex.
+  // Calls `each(page, begin, copy_of_page)` for those that have idle memory, with no mutex held.
   template <class Each>
   void for_each_idle(Each each);
+  // Says how many bytes went.
+  [[nodiscard]] std::size_t release_run(HugePage& page, Range run, const Units& bits);
 
+  const Discard discard_;
   Mutex mutex_;
+  std::condition_variable has_left_;
+  Range leaving_ STRAKE_GUARDED_BY(mutex_);
   Group* groups_ STRAKE_GUARDED_BY(mutex_) = nullptr;  // None is ever removed.
 };
 
