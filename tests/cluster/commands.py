@@ -114,6 +114,13 @@ def test_dissolving_first_mends_the_folder_that_stays():
     assert verified.returncode == 0, verified.stderr
 
 
+def test_a_dissolved_folder_can_be_copied_with_its_links_followed():
+    cluster = Cluster()
+    cluster.begin()
+    survivor = cluster.dissolve(*cluster.machines[1:])
+    succeed(harness.attempt("cp", "-aL", survivor.folder, "copy"))
+
+
 def test_a_dissolved_cluster_is_not_replaced_by_its_earlier_restores():
     cluster = Cluster()
     cluster.begin()

@@ -111,6 +111,7 @@ Home::Home(Directory database, cluster::Address member)
 Home::~Home() {
   std::error_code left_for_the_next;
   fs::remove_all(path_, left_for_the_next);
+  unlinkat(database_.descriptor(), link_name, 0);  // Or it would fail a copy that follows links.
 }
 
 void Home::make(const fs::path& parent) {
