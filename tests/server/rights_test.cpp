@@ -60,6 +60,18 @@ TEST_F(MembersRights, AnInvitationOnlyMakesAMember) {
   EXPECT_EQ(allowed({.secret = invited().secret}), "");
 }
 
+TEST_F(MembersRights, AnInvitationGetsTheKeysOnlyWhileAMemberIsMissing) {
+  Greeting greeting = invited();
+  greeting.request = AskBootstrap{};
+  cluster::Status status{
+      .members = {{.role = cluster::Role::primary}, {.role = cluster::Role::standby}, {}}};
+  EXPECT_FALSE(comes_too_late(greeting, status));
+  status.members.back().role = cluster::Role::standby;
+  EXPECT_TRUE(comes_too_late(greeting, status));
+  EXPECT_FALSE(comes_too_late({.request = AskBootstrap{}}, status));
+  EXPECT_FALSE(comes_too_late(invited(), status));
+}
+
 TEST_F(MembersRights, AnInvitationLapsesAndCannotBeRedated) {
   rights_.now += invitation_lasts;
   EXPECT_EQ(allowed(invited()), "status keys add");

@@ -17,11 +17,19 @@ void MemberHost::attend(const Greeting& greeting, const MemberPort::Reply& reply
   if (std::holds_alternative<AskBootstrap>(greeting.request)) {
     overview.bootstrap = Bootstrap::from(resources_.folder, file());
   }
-  post([this, overview, request = greeting.request, reply](Time now) mutable {
-    if (const auto why = carry_out(request, now)) {
+  post([this, overview, greeting, reply](Time now) mutable {
+    if (const auto why = carry_out(greeting.request, now)) {
       return reply(protocol::Failure{protocol::Cause::unavailable, self_.name + ": " + *why});
     }
     overview.status = status_at(now);
+    if (comes_too_late(greeting, overview.status)) {
+      spdlog::warn("an invitation has asked for the keys, though no member is missing");
+      return reply(
+          protocol::Failure{protocol::Cause::unavailable, self_.name + ": no member is missing"});
+    }
+    if (overview.bootstrap)
+      spdlog::info("the keys are given to {}",
+                   greeting.invited ? "the bearer of an invitation" : "a command");
     reply(overview);
     if (dissolved_) net::asio::post(context_, leave_);  // Behind the reply.
   });

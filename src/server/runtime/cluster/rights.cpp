@@ -59,4 +59,13 @@ std::optional<protocol::Failure> Rights::refusal_of(const Greeting& greeting) co
   return denied(member + " belongs to another cluster");
 }
 
+bool comes_too_late(const Greeting& greeting, const cluster::Status& status) {
+  const auto is_absent = [](const cluster::MemberStatus& member) {
+    return member.role == cluster::Role::unknown;
+  };
+  return greeting.invited && asks_for<AskBootstrap>(greeting) &&
+         status.members.size() >= cluster::full_cluster &&
+         std::ranges::none_of(status.members, is_absent);
+}
+
 }  // namespace strake::server

@@ -21,4 +21,8 @@ struct Rights {
   [[nodiscard]] std::optional<protocol::Failure> refusal_of(const Greeting& greeting) const;
 };
 
+// An invitation is stored nowhere, and so cannot be used up. It gets the keys only while the
+// cluster lacks a member.
+[[nodiscard]] bool comes_too_late(const Greeting& greeting, const cluster::Status& status);
+
 }  // namespace strake::server
