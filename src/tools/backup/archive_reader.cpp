@@ -414,7 +414,10 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
       if (!read_file(*reader, reached, runs, revision, visit, rest_is_elsewhere)) return;
     } catch (const Damage& damage) {
       if (is_torn(files.subspan(i), reader, reached.number, damage)) continue;
-      if (!rest_is_elsewhere()) throw;
+      if (rest_is_elsewhere()) continue;
+      if (i + 1 < files.size())
+        report_gap_after_unread(files.subspan(i, 2), reached.number, damage);
+      throw;
     }
   }
   check_end(reader ? &*reader : nullptr, reached);
@@ -449,6 +452,19 @@ void ArchiveReader::report_gap(std::span<const CommitNumber> files, CommitNumber
       "backup and remove the files that it does not need",
       after + 1, through, files.size() > 1 ? " after " + path_of(files.last(2)[0]) + " and" : "",
       path_of(files.back())));
+}
+
+// Nobody knows how far a file was forced that was passed unread, so its damage may be a torn write
+// that every copy has.
+void ArchiveReader::report_gap_after_unread(std::span<const CommitNumber> pair,
+                                            CommitNumber reached, const Damage& damage) const {
+  const auto next = header(pair[1]);
+  if (!next || !next->previous || next->previous->was_read() || next->after.number <= reached)
+    return;
+  throw Corrupt(
+      fmt::format("the archive lacks commits {} to {}, before {}. Use a later backup, unless they "
+                  "are lost only because {}",
+                  reached + 1, next->after.number, path_of(pair[1]), damage.what()));
 }
 
 // Whether the file is just beginning, or a crash came before it had its header.

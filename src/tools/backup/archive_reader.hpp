@@ -94,6 +94,8 @@ class ArchiveReader {
                                       CommitNumber reached) const;
   [[nodiscard]] bool one_stands_alone(std::span<const CommitNumber> files,
                                       CommitNumber reached) const;
+  void report_gap_after_unread(std::span<const CommitNumber> pair, CommitNumber reached,
+                               const Damage& damage) const;
   [[noreturn]] void report_gap(std::span<const CommitNumber> files, CommitNumber after,
                                CommitNumber through) const;
   // `last` has read the newest file, unless that was torn before its first record.

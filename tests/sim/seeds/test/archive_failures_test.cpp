@@ -117,6 +117,30 @@ TEST(ArchiveFailures, ABackupGetsPastAFileThatCanNeverBeWrittenAndLosesNoneOfIt)
   EXPECT_EQ(archive.restorable(), 2);
 }
 
+TEST(ArchiveFailures, ATornFileThatWasPassedUnreadBeforeAGapIsReportedAsThatGap) {
+  FailingArchive archive(1);
+  archive.open();
+  archive.writer->append(test::excerpt_after(0, 10));
+  archive.writer.reset();
+  {
+    const PrivateFile file(archive.folder, archive_file_name(0), O_RDWR);
+    file.write(std::string(block_size, 'x'), file.size());
+    file.force();
+  }
+  archive.frail.make_unwritable(archive.folder.open(archive_file_name(0), O_RDONLY));
+  int opening_reads = 0;
+  while (!archive.writer) try {
+      archive.frail.before_read = [left = opening_reads++]() mutable { return left-- <= 0; };
+      archive.open(/*for_backup=*/true);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it needs to read the end, at least.
+    }
+  archive.frail.before_read = nullptr;
+  ASSERT_TRUE(archive.writer->begin_afresh(test::excerpt_after(5, 10)));
+  EXPECT_THAT(
+      [&] { std::ignore = archive.restorable(); },
+      testing::ThrowsMessage<Corrupt>(testing::StartsWith("the archive lacks commits 2 to 5")));
+}
+
 // Says how many reads there were.
 int back_up_after_a_power_cut(int first_failure, int second_failure) {
   FailingArchive archive(first_failure * 100 + second_failure);
