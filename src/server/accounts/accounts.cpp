@@ -109,6 +109,8 @@ Json to_json(const Accounts& accounts) {
   for (const auto& [name, account] : accounts.by_name) {
     list[name] = {
         {"role", name_of(account.role)}, {"salt", account.salt}, {"verifiers", account.verifiers}};
+    if (const auto date = accounts.added.find(name); date != accounts.added.end())
+      list[name]["added"] = date->second.time_since_epoch() / std::chrono::nanoseconds(1);
   }
   const ArchiveSetting& archive = accounts.archive;
   const std::vector<std::uint8_t> path(archive.path.begin(), archive.path.end());  // Of any bytes.
@@ -138,6 +140,8 @@ Accounts accounts_in(const Json& fields) {
     accounts.by_name[name] = {role_named(account.at("role").get<std::string>()),
                               hex_field(account, "salt", net::secret_bytes),
                               account.value("verifiers", std::vector<std::string>())};
+    if (account.contains("added"))
+      accounts.added[name] += std::chrono::nanoseconds(account.at("added").get<std::int64_t>());
   }
   return accounts;
 }

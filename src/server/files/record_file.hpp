@@ -22,9 +22,9 @@ using FileKind = std::array<char, 8>;
 // Files of every released format are read, and only the present one is written.
 inline constexpr std::uint32_t first_record_format = 1;
 inline constexpr std::uint32_t logged_accounts_format = 4;
-inline constexpr std::uint32_t record_format = 6;
-inline constexpr std::array<std::uint32_t, 5> readable_record_formats{
-    first_record_format, 3, logged_accounts_format, 5, record_format};
+inline constexpr std::uint32_t record_format = 7;
+inline constexpr std::array<std::uint32_t, 6> readable_record_formats{
+    first_record_format, 3, logged_accounts_format, 5, 6, record_format};
 inline constexpr std::size_t record_header = 16;
 
 // A boundary between frames.

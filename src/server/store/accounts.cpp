@@ -17,6 +17,7 @@ void change(Accounts& accounts, const AccountRevoked& revoked) {
   const auto entry = accounts.by_name.extract(revoked.name);
   if (entry) note_ended(accounts.server, entry.mapped().salt);
   accounts.grants.forget(revoked.name);
+  accounts.added.erase(revoked.name);
 }
 
 void change(Accounts& accounts, const NotedGrantChange& noted) {
@@ -31,6 +32,13 @@ void change(Accounts& accounts, const AccountsReplaced& replaced) {
   accounts.grants = replaced.grants;
   accounts.by_name.clear();
   for (const AccountAdded& added : replaced.accounts) change(accounts, added);
+  accounts.added.clear();
+  for (const auto& [name, added] : replaced.dates) accounts.added[name] = added;
+}
+
+void change(Accounts& accounts, const Format6AccountsReplaced& replaced) {
+  change(accounts,
+         AccountsReplaced{replaced.server, replaced.accounts, replaced.archive, replaced.grants});
 }
 
 void change(Accounts& accounts, const Format4AccountsReplaced& replaced) {
@@ -49,6 +57,7 @@ void note_ended(ServerIdentity& server, std::string_view salt_or_key) {
 
 bool replaces_all(const AccountRecord& record) {
   return std::holds_alternative<AccountsReplaced>(record.change) ||
+         std::holds_alternative<Format6AccountsReplaced>(record.change) ||
          std::holds_alternative<Format4AccountsReplaced>(record.change);
 }
 
@@ -60,6 +69,8 @@ bool takes_rights_away(const AccountRecord& record) {
 
 void apply_record(Accounts& accounts, const AccountRecord& record) {
   std::visit([&](const auto& known) { change(accounts, known); }, record.change);
+  if (const auto* added = std::get_if<AccountAdded>(&record.change))
+    accounts.added[added->name] = record.time;
   accounts.revision = record.revision;
   accounts.epoch = record.epoch;
   accounts.after = record.after;
@@ -70,6 +81,9 @@ AccountRecord as_record(const Accounts& accounts) {
   AccountsReplaced whole{
       .server = accounts.server, .archive = accounts.archive, .grants = accounts.grants};
   for (const auto& [name, account] : accounts.by_name) whole.accounts.push_back({name, account});
+  for (const auto& [name, added] : accounts.added) {
+    if (accounts.by_name.contains(name)) whole.dates.push_back({name, added});
+  }
   return {accounts.revision, accounts.epoch, accounts.after, accounts.changed, std::move(whole)};
 }
 

@@ -64,6 +64,8 @@ struct Accounts {
   ServerIdentity server;
   ArchiveSetting archive;
   Grants grants;  // They name only present accounts, so each is tied to one salt.
+  // When each was added, unless that was before format 7.
+  std::map<std::string, std::chrono::system_clock::time_point, std::less<>> added;
 
   bool operator==(const Accounts&) const = default;
 };
@@ -71,6 +73,11 @@ struct Accounts {
 struct AccountAdded {
   std::string name;
   Account account;
+};
+
+struct AccountDate {
+  std::string name;
+  std::chrono::system_clock::time_point added;
 };
 
 struct AccountRevoked {
@@ -83,9 +90,18 @@ struct AccountsReplaced {
   std::vector<AccountAdded> accounts;
   ArchiveSetting archive;
   Grants grants;
+  std::vector<AccountDate> dates;
 };
 
-// The same in formats 4 and 5. It is only read.
+// The same in format 6. It is only read.
+struct Format6AccountsReplaced {
+  ServerIdentity server;
+  std::vector<AccountAdded> accounts;
+  ArchiveSetting archive;
+  Grants grants;
+};
+
+// Likewise for formats 4 and 5.
 struct Format4AccountsReplaced {
   ServerIdentity server;
   std::vector<AccountAdded> accounts;
@@ -97,8 +113,9 @@ struct NotedGrantChange {
 };
 
 // The order is that of their types on disk.
-using AccountChange = std::variant<Format4AccountsReplaced, AccountAdded, AccountRevoked,
-                                   AccountsReplaced, ArchiveSetting, NotedGrantChange>;
+using AccountChange =
+    std::variant<Format4AccountsReplaced, AccountAdded, AccountRevoked, Format6AccountsReplaced,
+                 ArchiveSetting, NotedGrantChange, AccountsReplaced>;
 
 struct AccountRecord {
   std::uint64_t revision = 0;  // Rises with each record.

@@ -39,8 +39,10 @@ Grants untouched_by(const ArchiveReader& history, const Grants& newest, Grants r
                     std::vector<std::string>& doubts) {
   if (Grants trial = restored; keep_ungrants(trial, newest, {}).empty()) return {};
   const auto take = [&](const AccountRecord& record) {
-    if (const auto* whole = std::get_if<AccountsReplaced>(&record.change)) {
-      subtract(restored, whole->grants, newest);
+    if (replaces_all(record)) {
+      Accounts whole;
+      apply_record(whole, record);
+      subtract(restored, whole.grants, newest);
     }
     const auto* noted = std::get_if<NotedGrantChange>(&record.change);
     if (noted != nullptr && narrows(noted->change)) restored.apply(noted->change);

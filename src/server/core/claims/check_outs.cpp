@@ -5,6 +5,7 @@
 #include <strake/errors.hpp>
 
 #include "base/codec.hpp"
+#include "core/rights/access.hpp"
 #include "model/bucket.hpp"
 
 namespace strake::core {
@@ -122,6 +123,11 @@ bool may_replace(const Session& session, const PageRedo& redo, const SpaceMap& s
   return true;
 } catch (const Malformed&) {
   return false;
+}
+
+bool is_own(const CheckedOut& check_out, const Session& session) {
+  return session.rights ? session.rights->own(check_out)
+                        : check_out.account == session.peer.account;
 }
 
 }  // namespace
@@ -319,7 +325,7 @@ std::optional<Failure> CheckOuts::unmet(const Session& session,
                                         const protocol::CheckOutTerms& terms) const {
   for (const CheckOutNumber number : terms.strictly_required()) {
     const CheckedOut* found = table_.find(number);
-    const bool own = found != nullptr && found->account == session.peer.account;
+    const bool own = found != nullptr && is_own(*found, session);
     if (own && !found->broken_by) continue;
     const std::string fate = own ? "was broken by " + found->broken_by.value_or("")
                                  : "has ended, or is not this account's";
@@ -407,7 +413,8 @@ std::optional<Failure> CheckOuts::plan(const Session& session, protocol::CheckIn
                                        After& /*after*/) const {
   const CheckedOut* found = table_.find(check_in.number);
   if (found == nullptr) return no_such(check_in.number);
-  if (found->account == session.peer.account) return std::nullopt;
+  if (is_own(*found, session)) return std::nullopt;
+  if (found->account == session.peer.account) return no_such(check_in.number);
   return Failure{Cause::denied,
                  fmt::format("check-out {} is {}'s; ask them to check it in, or an administrator "
                              "to break it",

@@ -6,16 +6,20 @@ namespace strake::core {
 namespace {
 
 // A limited account sees its own check-outs whole, and of others only what it may read.
-void hide_forbidden(protocol::CheckOuts& list, const Rights& rights, const std::string& account) {
+void hide_forbidden(protocol::CheckOuts& list, const Rights& rights) {
+  std::vector<protocol::CheckedOut> seen;
   for (protocol::CheckedOut& check_out : list.all) {
-    if (check_out.account == account) continue;
-    std::erase_if(check_out.files, [&](FileId file) { return !may_read(&rights, file); });
-    std::erase_if(check_out.objects,
-                  [&](protocol::ObjectRun run) { return !may_read(&rights, page_of(run.first)); });
+    const bool is_own = rights.own(check_out);
+    if (!is_own) {
+      std::erase_if(check_out.files, [&](FileId file) { return !may_read(&rights, file); });
+      std::erase_if(check_out.objects, [&](protocol::ObjectRun run) {
+        return !may_read(&rights, page_of(run.first));
+      });
+    }
+    if (is_own || !check_out.files.empty() || !check_out.objects.empty())
+      seen.push_back(std::move(check_out));
   }
-  std::erase_if(list.all, [&](const protocol::CheckedOut& check_out) {
-    return check_out.account != account && check_out.files.empty() && check_out.objects.empty();
-  });
+  list.all = std::move(seen);
 }
 
 }  // namespace
@@ -58,11 +62,11 @@ void answer(const Exchange& exchange, protocol::ListCheckOuts wanted) {
       wanted.ended.value.value_or(false) ? core.check_outs.ended() : core.check_out_table;
   for (const auto& [slot, entry] : table.all()) entries.push_back(entry);
   const std::size_t weight = entries.capacity() * sizeof(CheckOutTable::Entry);
-  auto copy = [entries = std::move(entries), rights = exchange.shared_rights(),
-               account = session.peer.account](Store& /*unused*/, HostServices* /*unused*/) {
+  auto copy = [entries = std::move(entries), rights = exchange.shared_rights()](
+                  Store& /*unused*/, HostServices* /*unused*/) {
     protocol::CheckOuts list;
     for (const auto& entry : entries) list.all.push_back(*entry);
-    if (rights) hide_forbidden(list, *rights, account);
+    if (rights) hide_forbidden(list, *rights);
     return list;
   };
   core.committer.when_forced(

@@ -56,13 +56,23 @@ bool GrantTable::allows_writing_any(Resource::Kind kind) const {
   });
 }
 
-Rights::Rights(std::string account, std::uint64_t tag, Tables tables,
-               const storage::PageOwners& owners, CatalogueNames& names)
+Rights::Rights(std::string account, std::uint64_t tag, std::chrono::system_clock::time_point added,
+               Tables tables, const storage::PageOwners& owners, CatalogueNames& names)
     : account_(std::move(account)),
       tag_(tag),
+      added_(added),
       tables_(std::move(tables)),
       owners_(owners),
       names_(names) {}
+
+bool Rights::own(const protocol::CheckedOut& check_out) const {
+  if (check_out.account != account_) return false;
+  const auto may_write = [this](auto subject) { return allow(Right::write, subject); };
+  const auto page_of_run = [](protocol::ObjectRun run) { return page_of(run.first); };
+  return check_out.since >= added_ ||
+         (std::ranges::all_of(check_out.files, may_write) &&
+          std::ranges::all_of(check_out.objects, may_write, page_of_run));
+}
 
 bool Rights::allow(Right right, Resource resource) const {
   using enum Resource::Kind;

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "core/rights/catalogue_names.hpp"
+#include "protocol/check_outs.hpp"
 #include "protocol/failure.hpp"
 #include "store/state/page_owners.hpp"
 
@@ -31,8 +32,8 @@ class Rights {
  public:
   using Tables = std::vector<std::shared_ptr<const GrantTable>>;
 
-  Rights(std::string account, std::uint64_t tag, Tables tables, const storage::PageOwners& owners,
-         CatalogueNames& names);
+  Rights(std::string account, std::uint64_t tag, std::chrono::system_clock::time_point added,
+         Tables tables, const storage::PageOwners& owners, CatalogueNames& names);
 
   // Marks the account's uploads, until they are published.
   [[nodiscard]] std::uint64_t tag() const { return tag_; }
@@ -44,6 +45,9 @@ class Rights {
   }
   [[nodiscard]] bool allow(Right right, PageId page) const;
   [[nodiscard]] bool allow_writing_any(Resource::Kind kind) const;
+  // A check-out goes by its account's name, so that a new secret does not cost it. But one that is
+  // older than the account is its own only if it could have taken it.
+  [[nodiscard]] bool own(const protocol::CheckedOut& check_out) const;
   // Whether these allow all that `others` do.
   [[nodiscard]] bool include(const Rights& others) const;
   // The same for the same account and grants, on every member and after a restart.
@@ -65,6 +69,7 @@ class Rights {
 
   std::string account_;
   std::uint64_t tag_;
+  std::chrono::system_clock::time_point added_;
   Tables tables_;
   const storage::PageOwners& owners_;
   CatalogueNames& names_;

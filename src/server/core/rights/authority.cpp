@@ -5,7 +5,7 @@
 namespace strake::core {
 
 Authority::Authority(Store& store)
-    : owners_(store.owners()), names_(store), accounts_(store.accounts().value_or(Accounts())) {}
+    : store_(store), names_(store), accounts_(store.accounts().value_or(Accounts())) {}
 
 std::shared_ptr<const Rights> Authority::rights_of(const std::string& account) {
   const auto found = accounts_.by_name.find(account);
@@ -21,12 +21,18 @@ std::shared_ptr<const Rights> Authority::rights_of(const std::string& account) {
     if (!table) known = table = std::make_shared<const GrantTable>(given);
     tables.push_back(std::move(table));
   }
-  return std::make_shared<const Rights>(account, tag, std::move(tables), owners_, names_);
+  const auto date = accounts_.added.find(account);
+  const auto added =
+      date != accounts_.added.end() ? date->second : std::chrono::system_clock::time_point();
+  return std::make_shared<const Rights>(account, tag, added, std::move(tables), store_.owners(),
+                                        names_);
 }
 
 std::vector<std::string> Authority::take(const AccountRecord& record) {
   std::vector<std::string> concerned = prepare_for(record);
   apply_record(accounts_, record);
+  if (const auto* added = std::get_if<AccountAdded>(&record.change))
+    accounts_.added[added->name] = store_.time_of_day();  // The log has yet to date the record.
   std::ranges::sort(concerned);
   concerned.erase(std::ranges::unique(concerned).begin(), concerned.end());
   return concerned;

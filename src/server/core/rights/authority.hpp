@@ -24,7 +24,7 @@ class Authority {
   [[nodiscard]] std::vector<std::string> prepare_for(const AccountRecord& record);
   [[nodiscard]] std::vector<std::string> prepare_for(const GrantChange& change);
 
-  const storage::PageOwners& owners_;
+  const Store& store_;
   CatalogueNames names_;
   Accounts accounts_;
   std::map<std::string, std::weak_ptr<const GrantTable>> tables_;  // By account or group.

@@ -8,7 +8,9 @@ constexpr std::uint64_t first_revision = 0;
 // The most that it adds to a whole checkpoint.
 std::uint64_t growth_of(const AccountRecord& record) {
   const bool revokes = takes_rights_away(record);
-  return revokes ? sizeof(std::uint64_t) : encoded_size(record);  // The digest of its salt.
+  if (revokes) return sizeof(std::uint64_t);  // The digest of its salt.
+  const auto* added = std::get_if<AccountAdded>(&record.change);
+  return encoded_size(record) + (added != nullptr ? added->name.size() : 0);  // With its date.
 }
 
 void apply_to(std::optional<Accounts>& accounts, const AccountRecord& record) {
