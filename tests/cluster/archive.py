@@ -215,6 +215,7 @@ def test_one_history_has_the_archive_at_a_time():
     cluster = archived_cluster()
     flags = ("--archive", Path("share/archive").resolve())
     succeed(cli("restore", "backup", "later", *flags))
+    succeed(cli("adopt", "later", "--current"))  # Or it is refused as a rehearsal.
     standby, *others = reversed([primary := cluster.primary(), *cluster.others(primary)])
     for machine in others:
         machine.kill()

@@ -78,6 +78,7 @@ def test_nf6_none_is_made_from_a_history_that_cannot_be_read():
     server = Server("--archive", Path("archive").resolve())
     succeed(server.cli("backup", "backup"))
     succeed(cli("restore", "backup", "trial", *server.flags))
+    succeed(cli("adopt", "trial", "--current"))  # Or it is refused as a rehearsal.
     [history] = filter(Path.is_dir, Path("archive").iterdir())
     tenures = set(Path("archive").glob("tenure-*"))
     os.chown(history, 65534, -1)

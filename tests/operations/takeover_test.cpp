@@ -285,6 +285,7 @@ TEST_F(Takeover, OfAnArchiveOfRelease04IsMadeByARestoreOfAnEarlierBackup) {
 
 TEST_F(Takeover, KA3StopsAServerThatHadLostItsLocks) {
   restore_later();
+  ASSERT_THAT(run_strake({"adopt", later.folder(), "--current"}), succeeds());  // No rehearsal.
   server.freeze();
   fs::rename(archive, target);
   fs::copy(target, archive, fs::copy_options::recursive);

@@ -149,6 +149,13 @@ PrivateFile attend(const Directory& folder) {
   return file;
 }
 
+void require_unattended(const Directory& archive, std::string_view origin) {
+  for (const Tenure& holder : Tenures(archive, 0, origin).holders()) {
+    const auto folder = archive.find_child(history_folder_name(holder.history));
+    if (folder && is_attended(*folder)) report_attended(archive, holder.history);
+  }
+}
+
 std::vector<Lineage> lineages_in(const Directory& archive, const Pedigree& own) {
   const Tenures tenures(archive, own.history, own.origin);
   std::vector<Lineage> found = earlier_takeovers::lineages(archive, tenures, own);

@@ -41,6 +41,8 @@ void require_live(const Directory& archive, const Pedigree& own);
 void take_archive_over(const Directory& archive, const Pedigree& own);
 // Shows that a server or member of the history runs, for as long as the result lives.
 [[nodiscard]] PrivateFile attend(const Directory& folder);
+// Throws CopiedFolder if one runs whose generation holds the archive.
+void require_unattended(const Directory& archive, std::string_view origin);
 
 // What a new generation of the folder's database must list to take the archive over.
 [[nodiscard]] std::vector<Lineage> lineages_in(const Directory& archive, const Pedigree& own);

@@ -129,6 +129,12 @@ std::string Anchor::place() const {
   return address.host == any_host ? fmt::format("port {}", address.port) : address.to_string();
 }
 
+bool Anchor::is_served() const try {
+  return PrivateFile(Directory(file.parent_path()), file.filename(), O_RDONLY).locked_elsewhere();
+} catch (const DiskError&) {
+  return false;
+}
+
 // Both blocks, or damage to one could bring another generation back.
 AnchorFile::AnchorFile(Anchor anchor) : anchor_(std::move(anchor)), file_(open_anchor(anchor_)) {
   for (int block = 0; block < 2; ++block) {

@@ -18,6 +18,7 @@ struct Anchor {
   Position first;  // Where that history stood when it was first served here.
 
   [[nodiscard]] std::string place() const;  // The address, for messages.
+  [[nodiscard]] bool is_served() const;     // Just now.
   [[nodiscard]] bool has_changes() const {
     return evidence.position.commit > first.commit ||
            evidence.position.accounts_revision > first.accounts_revision;

@@ -15,6 +15,7 @@
 #include "folder/inherited_accounts.hpp"
 #include "folder/kinds.hpp"
 #include "folder/member_file.hpp"
+#include "folder/replacement.hpp"
 #include "folder/restore_note.hpp"
 #include "folder/takeover.hpp"
 #include "net/crypto.hpp"
@@ -133,7 +134,8 @@ void Folder::complete(const Directory& folder, const Keys& keys) {
 
 std::vector<std::string> Folder::completing_files() {
   std::vector<std::string> names;
-  for (const char* name : {RestoreNote::file_name, lineage_file, address_file, keys_file}) {
+  for (const char* name : {RestoreNote::file_name, PendingReplacement::file_name, lineage_file,
+                           address_file, keys_file}) {
     names.insert(names.end(), {name, draft_of(name)});
   }
   return names;
@@ -419,6 +421,7 @@ void Folder::adopt(bool new_history, std::vector<Lineage> replaced) const {
     ArchiveState::blank(*history).write(directory_);
   }
   if (!new_history && directory_.contains(superseded_file)) take_back_archive(found);
+  PendingReplacement::remove(directory_);
   if (directory_.remove(superseded_file)) directory_.force();
   if (noted_behind()) {
     const PrivateFile file(directory_, address_file, O_WRONLY);

@@ -5,14 +5,17 @@
 #include <spdlog/spdlog.h>
 #include <boost/asio/ip/host_name.hpp>
 
+#include "archive/succession.hpp"
 #include "core/sessions/proofs.hpp"
 #include "folder/errors.hpp"
 #include "folder/generation.hpp"
 #include "folder/inherited_accounts.hpp"
 #include "folder/member_file.hpp"
+#include "folder/replacement.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
 #include "runtime/archive/archive_hooks.hpp"
+#include "runtime/archive/archive_reading.hpp"
 #include "runtime/archive/archive_watch.hpp"
 #include "runtime/archive/archiver.hpp"
 #include "runtime/archive/left_archives.hpp"
@@ -25,6 +28,7 @@
 #include "runtime/store_threads.hpp"
 #include "runtime/threads/stop_signals.hpp"
 #include "store/disk/posix_disk.hpp"
+#include "store/recovery/ownership.hpp"
 
 namespace strake::server {
 
@@ -146,6 +150,21 @@ void mark_if_behind(const Folder& folder, const Alarm& alarm) {
   }
 }
 
+void require_no_rehearsal(const Folder& folder, Store& store, const net::Address& address,
+                          const std::optional<ArchivePlace>& archive) {
+  const bool takes_archive = archive && !archive->is_new();
+  const auto why = settle_replacement(
+      folder, {store.history(), store.newest().commit(), address, takes_archive});
+  if (!why) return;
+  store.close();
+  // The advice for a rehearsal would not get past these two.
+  if (archive && !require_no_proof_in(*archive, folder, store)) {
+    if (const auto found = Directory::find(archive->path))
+      require_unattended(*found, folder.origin());
+  }
+  throw CopiedFolder(*why);
+}
+
 // It leaves `options` as the next call needs them.
 Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
   const std::size_t file_limit = raise_file_limit();
@@ -193,6 +212,7 @@ Ending try_to_serve(ServeOptions& options, ArchiveWait& wait) {
   const auto choice =
       std::make_shared<ArchiveChoice>(options.archive, folder, store.history(), accounts);
   const std::optional<ArchivePlace> archive = choice->place();
+  require_no_rehearsal(folder, store, anchored_address(endpoint), archive);
   store.tail().keep_log(archive.has_value());
   std::atomic<bool> stopped = false;
   const auto stop = [&] {

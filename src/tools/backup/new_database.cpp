@@ -4,6 +4,7 @@
 
 #include "folder/folder.hpp"
 #include "folder/lineage_file.hpp"
+#include "folder/replacement.hpp"
 #include "folder/restore_note.hpp"
 #include "net/crypto.hpp"
 #include "net/threads.hpp"
@@ -137,8 +138,10 @@ void NewDatabase::finish(const Credentials& credentials, const Predecessors& pre
                    predecessors.in_anchors};
   if (predecessors.marked) note_position(note.in_archive, *predecessors.marked);
   if (!note.in_archive.empty() || !note.in_anchors.empty()) note.write(disk_.directory());
-  std::ignore =
+  const Lineage lineage =
       renew_lineage(disk_.directory(), credentials.accounts.server.origin, predecessors.lineages);
+  if (const auto ran = predecessors.were_running)
+    PendingReplacement{lineage.generation, last_commit_, *ran}.write(disk_.directory());
   Folder::complete(disk_.directory(), credentials.keys);
   folder_.keep();
 }

@@ -18,6 +18,8 @@ struct Predecessors {
   std::vector<Position> in_archive;
   std::vector<Position> in_anchors;
   std::optional<Position> marked;  // Of the backup's history. It counts as in the archive.
+  // Whether one of them was running, unless the operator has said which it replaces.
+  std::optional<bool> were_running;
 };
 
 // A database with a new history that is being filled. It has

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "accounts/accounts.hpp"
+#include "archive/succession.hpp"
 #include "archive/timeline.hpp"
 #include "backup/changes_since_commit.hpp"
 #include "backup/known_changes.hpp"
@@ -15,6 +16,7 @@
 #include "folder/errors.hpp"
 #include "folder/restore_note.hpp"
 #include "model/limits.hpp"
+#include "store/recovery/ownership.hpp"
 
 namespace strake::backup {
 namespace {
@@ -28,6 +30,16 @@ Credentials for_another_database(Accounts accounts) {
   for (auto& [name, account] : accounts.by_name) account = {account.role, new_salt()};
   const Keys keys = new_keys();
   return {keys, with_keys(std::move(accounts), keys)};
+}
+
+bool is_running(std::span<const Anchor> anchors,
+                const std::optional<std::filesystem::path>& archive, std::string_view origin) try {
+  if (archive) require_unattended(Directory(*archive), origin);
+  return std::ranges::any_of(anchors, &Anchor::is_served);
+} catch (const CopiedFolder&) {
+  return true;
+} catch (const DiskError&) {
+  return false;  // LaterChanges has warned of it.
 }
 
 class Restorer {
@@ -188,6 +200,8 @@ class Restorer {
       note_position(predecessors_.in_anchors, anchor.evidence.position);
     if (!anchors.empty()) note_position(predecessors_.in_anchors, position());
     predecessors_.lineages.push_back(exporter_.lineage);
+    if (options.replaced.empty())
+      predecessors_.were_running = is_running(anchors, options.archive, accounts.server.origin);
     std::ranges::copy(options.replaced, std::back_inserter(predecessors_.lineages));
     complete(import_credentials(std::move(accounts)), predecessors_);
     return reached_;

@@ -15,6 +15,7 @@
 #include "folder/errors.hpp"
 #include "folder/kinds.hpp"
 #include "folder/member_file.hpp"
+#include "folder/replacement.hpp"
 #include "net/crypto.hpp"
 #include "store/state/root.hpp"
 
@@ -132,6 +133,7 @@ void set_archive(const std::string& folder, const std::string& archive) {
   const std::uint64_t history = history_in(database);
   const Directory made = make_archive(path, database);
   std::ignore = made.make_child(history_folder_name(history));
+  PendingReplacement::remove(database.directory());  // First, as a running server starts again.
   change_archive(database, {claim_identity(made, net::random_number()), path, history},
                  fmt::format("The archive is {}. Unless it was only moved, take a new backup. Any "
                              "`archive` setting must name it too.",
