@@ -9,8 +9,10 @@ Only the chosen ways were built. The others were rejected on paper, for the reas
 | How often the database came back from another history | The root | WE8 |
 | The serials that a clear erased | The clear's bytes in the log, and the trail | VK12 |
 | The accounts as of the newest commit | A second record in the journal, and the backup's credentials | WF4 |
+| When each account was added | A new kind of record for the whole set, and the backup's credentials | VF10 |
+| That a restore has yet to take the original's place | A file in the folder | LA11 |
 
-Only the root is unreadable to 0.5.0, so the migration is the rewrite of the root that every start already does. Backups and archives stay at version 6.
+Each only adds to format 6, so the migration is the rewrite of the root that every start already does. Backups and archives go to version 7, for the new record.
 A member's copy carries the root, so the members' protocol goes from 3 to 4, and a cluster is upgraded all at once.
 
 ## The trail on a full disk

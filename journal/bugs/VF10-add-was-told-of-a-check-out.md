@@ -10,5 +10,4 @@
 
 **Test.** `LimitedCalls.AnAddIsNotToldWhoHasWhatItMayNotRead` fails without it. **Cost.** None.
 
-**Still open.** The same test found that a new account with a revoked one's name has that one's check-outs. They are stored by name, and neither a check-out nor an account records which came first.
-Tying them to the account's salt needs a new format. It would also lock an engineer out of their own check-outs when their secret is replaced, which is done by revoking the account and adding it again.
+The same test found that [a new account had a revoked namesake's check-outs](VF10-a-namesake-inherited-check-outs.md).
