@@ -91,6 +91,21 @@ TEST_F(PacedLog, EndsTheGapWithinASecondOfASpellOfStalls) {
   }
 }
 
+TEST_F(PacedLog, LoneStallsDoNotKeepTheGapOfABadSpell) {
+  const auto stalling_every = [](Duration period) {
+    return [period, next = Time()](Time began) mutable {
+      if (began < next) return began + 700us;
+      next = began + period;
+      return began + 60ms;
+    };
+  };
+  run_for(60s, stalling_every(150ms));
+  EXPECT_TRUE(state().slow);
+  run_for(30s, stalling_every(1200ms));
+  EXPECT_FALSE(waits());
+  EXPECT_FALSE(state().slow);
+}
+
 TEST_F(PacedLog, IgnoresOneLongStall) {
   const auto quick = [](Time began) { return began + 300us; };
   run_for(1s, quick);

@@ -28,7 +28,11 @@ void FlushPace::note(Duration took, Time ended) {
   ++forces_;
   if (ended - window_began_ < pace_window) return;
 
-  stalled_ > pace_window / 8 ? widen() : narrow();
+  const bool stalled = stalled_ > pace_window / 8;
+  const bool again = std::exchange(last_window_stalled_, stalled);
+  const bool shrinking = patience_ > 1 && calm_windows_ > patience_;
+  if (!stalled) narrow();
+  if (stalled && (again || shrinking)) widen();
   window_began_ = ended;
   stalled_ = {};
   forces_ = 0;

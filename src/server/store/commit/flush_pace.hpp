@@ -27,6 +27,9 @@ class UsualTime {
 //    of its own gains nothing from it.
 // 3. It ends once the stalls stop. If they come straight back, the gap was what had stopped them.
 //    It then returns, and shrinks only by degrees, and later each time that they come back.
+// 4. A limit that is passed stalls forces in every window. So one such window among calm ones
+// counts
+//    for nothing, unless the gap is just shrinking by degrees.
 class FlushPace {
  public:
   void on_force(Time began) { last_began_ = began; }
@@ -50,6 +53,7 @@ class FlushPace {
   Time window_began_;
   Duration stalled_{};  // In this window.
   unsigned forces_ = 0;
+  bool last_window_stalled_ = false;
 
   double granted_ = 0;  // The most forces in a window that stalled, fading.
   unsigned calm_windows_ = 0;
