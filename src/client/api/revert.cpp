@@ -144,6 +144,8 @@ class Reverter {
     api::Objects viewed(now_);
     const bool is_large = update_.objects.get(id).kind == Kind::stub;
     api::Objects& present = is_large && !is_own(id) ? viewed : update_.objects;
+    // The view may have another state than the update, which need not know yet that it has lost.
+    if (!present.find(id) || present.size(id) != size) return false;
     for (std::uint64_t at = 0; at < size; at += one_.size()) {
       one_.resize(std::min<std::uint64_t>(size - at, reverted_piece_bytes));
       other_.resize(one_.size());
