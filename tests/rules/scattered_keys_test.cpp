@@ -190,16 +190,19 @@ TEST_F(K3, AKeyStaysLockedInWhicheverLeafComesToCoverIt) {
 }
 
 TEST_F(K3, ALookupAwaitsACommitThatSplitsTheLeafAndAddsTheKey) {
-  Transaction txn = begin_far_from_the_end();
+  Transaction silent = c.db.begin();  // Upkeep gives way to it, so the import has to split.
+  silent.bind(index, ordered(5000), p);
+  c.hold(to_server);
   Transaction import = b.db.begin();
-  std::ignore = import.create_index("another");
-  import.bind(index, ordered(9000), q);
-  std::ignore = import.scan(index, {ordered(1200)}).next();
-  for (int i = 2000; i < 9000; ++i) import.bind(index, ordered(i), p);
+  for (int i = 10'000; i < 17'000; ++i) import.bind(index, ordered(i), q);
+  std::ignore = import.scan(index, {ordered(10'000)}).next();
+  c.rejoin();
+  silent.abort();
+  Transaction txn = begin_far_from_the_end();
   stall_disk();
   auto committing = b.start_commit(import);
   pass(100ms);
-  auto found = a.start([&] { return txn.lookup(index, ordered(9000)); });
+  auto found = a.start([&] { return txn.lookup(index, ordered(16'999)); });
   resume_disk();
   committing.get();
   EXPECT_EQ(found.get(), q);
