@@ -13,8 +13,10 @@ namespace {
 class ManyKeys : public TrafficStage {
  protected:
   static std::string ordered(int number) { return fmt::format("{:024}", number); }
+  // The prefix makes the branches large.
   static std::string scattered(int number) {
-    return fmt::format("{:016x}{:08}", 0x9e3779b97f4a7c15 * static_cast<unsigned>(number), number);
+    return fmt::format("{:200}{:016x}{:08}", "", 0x9e3779b97f4a7c15 * static_cast<unsigned>(number),
+                       number);
   }
   template <class MakeKey>
   void load(int count, MakeKey make_key) {
@@ -41,15 +43,15 @@ class ManyKeys : public TrafficStage {
 
 class ScatteredKeys : public ManyKeys {
  protected:
-  static constexpr int loaded = 200'000;
+  static constexpr int loaded = 40'000;
 
   ScatteredKeys() {
     load(loaded, scattered);
     for (int edit = 0; edit < 10; ++edit) replace(10);
   }
   Cost replace(int keys) {
-    return cost_of(a.db, [&] {
-      a.db.update([&](Transaction& txn) {
+    return cost_of(editor.db, [&] {
+      editor.db.update([&](Transaction& txn) {
         for (int i = replaced; i < replaced + keys; ++i) {
           txn.unbind(index, scattered(i));
           txn.bind(index, scattered(loaded + i), q);
@@ -59,6 +61,7 @@ class ScatteredKeys : public ManyKeys {
     });
   }
 
+  Actor editor{world, "editor", 256 * limits::kib};  // Too little for all the branches.
   int replaced = 0;
 };
 
@@ -69,7 +72,7 @@ TEST_F(ScatteredKeys, EachTakesOneSmallExchange) {
     all = {all.round_trips + one.round_trips, 0, all.bytes + one.bytes};
   }
   EXPECT_LT(all.round_trips, 1100);
-  EXPECT_LT(all.bytes, 1000 * 500);
+  EXPECT_LT(all.bytes, 1000 * 1500);
   EXPECT_EQ(count_keys(), loaded);
 }
 
@@ -78,22 +81,22 @@ TEST_F(ScatteredKeys, ABatchTakesOneExchangeAndNoBranch) {
   for (int first = 1000; first < 2000; first += 100) {
     std::vector<std::string> keys;
     for (int i = first; i < first + 100; ++i) keys.push_back(scattered(i));
-    Transaction txn = a.db.begin();
-    const Cost cost = cost_of(a.db, [&] {
+    Transaction txn = editor.db.begin();
+    const Cost cost = cost_of(editor.db, [&] {
       EXPECT_THAT(txn.lookup_many(index, keys), testing::Each(p));
       for (const std::string& key : keys) txn.unbind(index, key);
     });
     txn.commit();
-    cheap += cost.round_trips == 1 && cost.bytes < 100 * 300 ? 1 : 0;
+    cheap += cost.round_trips == 1 && cost.bytes < 100 * 1500 ? 1 : 0;
   }
   EXPECT_GE(cheap, 8);
   EXPECT_EQ(count_keys(), loaded - 1000);
 }
 
 TEST_F(ScatteredKeys, TheServersDescentGivesTheSameAnswers) {
-  View early = a.db.begin_view();
+  View early = editor.db.begin_view();
   EXPECT_EQ(early.lookup(index, scattered(0)), std::nullopt);
-  Transaction txn = a.db.begin();
+  Transaction txn = editor.db.begin();
   for (int i = 5000; i < 5020; ++i) {
     EXPECT_THROW(txn.bind(index, scattered(i), q), AlreadyExists);
     EXPECT_THROW(txn.unbind(index, scattered(2 * loaded + i)), NotFound);
@@ -104,16 +107,16 @@ TEST_F(ScatteredKeys, TheServersDescentGivesTheSameAnswers) {
   txn.commit();
   for (int i = 5000; i < 5020; ++i) {
     EXPECT_EQ(early.lookup(index, scattered(i)), p);
-    EXPECT_EQ(a.db.view([&](View& view) { return view.lookup(index, scattered(i)); }), r);
+    EXPECT_EQ(editor.db.view([&](View& view) { return view.lookup(index, scattered(i)); }), r);
   }
 }
 
 TEST_F(ScatteredKeys, ATreeIsCachedAgainOnceItsLeavesAreUsedAgain) {
   const auto look_up_the_same = [&](View& view) {
-    for (int i = 9000; i < 9020; ++i) EXPECT_EQ(view.lookup(index, scattered(i)), p);
+    for (int i = 9000; i < 9005; ++i) EXPECT_EQ(view.lookup(index, scattered(i)), p);
   };
-  for (int view = 0; view < 100; ++view) a.db.view(look_up_the_same);
-  EXPECT_LE(cost_of_view(a.db, look_up_the_same).round_trips, 1);
+  for (int view = 0; view < 100; ++view) editor.db.view(look_up_the_same);
+  EXPECT_LE(cost_of_view(editor.db, look_up_the_same).round_trips, 1);
 }
 
 TEST_F(ManyKeys, InLeavesThatAreCachedTakeNoExchangeEach) {
@@ -226,6 +229,26 @@ TEST_F(ManyKeys, ThoseWhoAddAFewDefeatNobodyWhileALeafCannotBeSplit) {
   c.rejoin();
   EXPECT_EQ(counter("overrulings"), 0);
   EXPECT_NO_THROW(silent.commit());
+}
+
+TEST_F(ManyKeys, AnEndIsDividedAgainWhileItsDrainsGiveWay) {
+  server.options.core.first_patience = 30ms;
+  load(1000, ordered);
+  apply_settings();
+  Transaction holder = c.db.begin();
+  set(holder, q, "it read them all");
+  for (int first = 1000; first < 4000; first += 20) {
+    b.db.update([&](Transaction& txn) {
+      for (int i = first; i < first + 20; ++i) txn.bind(index, ordered(i), p);
+    });
+    EXPECT_EQ(holder.lookup(index, ordered(first + 19)), p);
+    c.exchange();
+  }
+  Actor stranger{world, "stranger"};
+  const auto newest = [&](View& view) { std::ignore = view.scan(index, {}, Order::descending); };
+  EXPECT_LT(cost_of_view(stranger.db, newest).bytes, 8 * limits::page);
+  EXPECT_NO_THROW(holder.commit());
+  EXPECT_EQ(count_keys(), 4000);
 }
 
 // Each edit replaces some of its client's keys with ones that rise with time. The newest keys are
