@@ -76,6 +76,22 @@ TEST_F(ScatteredKeys, EachTakesOneSmallExchange) {
   EXPECT_EQ(count_keys(), loaded);
 }
 
+TEST_F(ScatteredKeys, PagesOnDiskTakeFewMoreExchanges) {
+  const auto trips_for_400_keys = [&] {
+    pass(2s);
+    for (int edit = 0; edit < 15; ++edit) replace(10);
+    std::uint64_t trips = 0;
+    for (int edit = 0; edit < 20; ++edit) trips += replace(10).round_trips;
+    return trips;
+  };
+  const StoreOptions roomy = server.options.store;
+  leave_all_on_disk();
+  EXPECT_LT(trips_for_400_keys(), 650);
+  server.options.store = roomy;  // Now the branches stay in memory, once they have been read.
+  restart_server();
+  EXPECT_LT(trips_for_400_keys(), 520);
+}
+
 TEST_F(ScatteredKeys, ABatchTakesOneExchangeAndNoBranch) {
   int cheap = 0;  // The others try whether caching pays by now.
   for (int first = 1000; first < 2000; first += 100) {

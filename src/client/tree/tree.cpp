@@ -265,7 +265,7 @@ Tree::Spot Tree::locate(Key key, Intent intent) const {
     return spot;
   }
   if (const auto spot = spot_as_sighted(*sighting, serial, key, intent)) return *spot;
-  return locate_from(sighting->leaf != 0 ? sighting->leaf : sight_leaf(key), serial, key, intent);
+  return locate_from(sighted_leaf(key), serial, key, intent);
 }
 
 Tree::Spot Tree::locate_from(std::optional<PageId> hint, Serial serial, Key key,

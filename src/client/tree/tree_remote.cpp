@@ -1,4 +1,6 @@
 // When and how a Tree has the server descend for it, in place of fetching its nodes.
+#include <strake/limits.hpp>
+
 #include "base/probe.hpp"
 #include "tree/seeking.hpp"
 #include "tree/tree.hpp"
@@ -50,6 +52,7 @@ void Tree::sight(std::span<const Key> keys, Intent intent) const {
     client::Sighting& sighting = sightings[i];
     if (sighting.splitting && sighting.holder == 0) route.account.note_splitting(now);
     sighting.busy = route.account.is_splitting(now) || !before.is_in_debt();
+    if (sighting.leaf == 0) route.account.note_failed_descent();
     const bool again = std::exchange(route.last_leaf, sighting.leaf) == sighting.leaf;
     route.returns = again ? route.returns + 1 : 0;
     if (again && !sighting.busy && keys.size() == 1) route.account.note_hits(1);
@@ -105,7 +108,9 @@ std::optional<protocol::Excerpt> Tree::excerpt(Key key, Order order) const {
   const Seeking seeking(*work_, root_, {&key, 1}, Aim::scan);
   if (key.size() > max_key || !is_for_server(key, header_serial)) return std::nullopt;
   work_->route(root_).account.note_descents(1);
-  return work_->excerpt(root_, key, order == Order::descending);
+  auto found = work_->excerpt(root_, key, order == Order::descending);
+  if (!found) work_->route(root_).account.note_failed_descent();
+  return found;
 }
 
 }  // namespace strake::tree

@@ -14,12 +14,17 @@ struct FoundLeaf {
   tree::LeafHeader header;
 };
 
-std::optional<FoundLeaf> find_leaf(PageSource& source, PageId page, tree::Key key) try {
+// Sets `on_disk` to the leaf, if only that is not in memory.
+std::optional<FoundLeaf> find_leaf(PageSource& source, PageId page, tree::Key key,
+                                   PageId& on_disk) try {
+  bool is_leaf = false;
   for (unsigned level = 0; level < tree::most_levels; ++level) {
     const auto image = source.find(page);
+    if (!image && is_leaf) on_disk = page;
     if (!image) break;
     if (const auto branch = tree::branch_in(page, image->find(tree::branch_serial))) {
       page = branch->child_for(key);
+      is_leaf = branch->level() == 1;
       continue;
     }
     const auto header = image->find(tree::header_serial);
@@ -66,7 +71,9 @@ void keep_first(std::vector<StoredKey>& keys, std::ptrdiff_t count, bool descend
 void aim_at_leaf(PageSource& source, protocol::Fetch& fetch) try {
   const protocol::Descent& descent = fetch.descent.value();
   for (std::size_t i = 0; i < descent.count(); ++i) {
-    const auto leaf = find_leaf(source, descent.from, descent.key_at(i));
+    PageId on_disk = 0;
+    const auto leaf = find_leaf(source, descent.from, descent.key_at(i), on_disk);
+    if (on_disk != 0) fetch.pages[2 * i].page = fetch.pages[(2 * i) + 1].page = on_disk;
     if (!leaf) continue;
     probe<"leaf found for an update">();
     fetch.pages[2 * i].page = leaf->page;
@@ -78,7 +85,8 @@ void aim_at_leaf(PageSource& source, protocol::Fetch& fetch) try {
 
 std::optional<protocol::Excerpt> excerpt_for(PageSource& source,
                                              const protocol::Descent& descent) try {
-  const auto leaf = find_leaf(source, descent.from, descent.key);
+  PageId on_disk = 0;
+  const auto leaf = find_leaf(source, descent.from, descent.key, on_disk);
   if (!leaf) return std::nullopt;
   const std::string after = descent.key + '\0';
   auto [donor, bounds] = leaf->header;

@@ -20,6 +20,8 @@ class TreeAccount {
   }
   // Each pays a little towards another try.
   void note_descents(std::size_t keys) { add(static_cast<std::ptrdiff_t>(keys)); }
+  // The server gives up at a branch that is not in its memory, and so may well do so again.
+  void note_failed_descent() { add(16 * trip); }
 
   // Some leaf is being split all the time, so a lock on its header would be in the way.
   void note_splitting(Time now) { splitting_until_ = now + std::chrono::seconds(10); }

@@ -22,6 +22,22 @@ bool locks_keys(const Transaction& transaction, const protocol::Fetch& fetch) {
   return descent.locks_keys.value == true && (!rights || rights->allow(Right::read, descent.from));
 }
 
+// The wish points into `sets`.
+void add_writes(const Exchange& exchange, Transaction& transaction, protocol::PageRequest& request,
+                bool for_update, Wish& wish, std::forward_list<ObjectSet>& sets) {
+  const auto& [core, session, requester, now] = exchange;
+  ObjectSet writes = to_lock_for_writing(exchange, transaction, request, for_update);
+  // An X lock that could never be used must not overrule a claim's holder.
+  if (!writes.empty() && !core.claims.obstacle(session.id, request.page, writes)) {
+    wish.write = &sets.emplace_front(std::move(writes));
+  }
+  // The next in the queue would spend a round trip of its turn on the callback.
+  const ObjectSet* turns = transaction.reserved ? wish.read : wish.write;
+  if (turns != nullptr && !core.contested.among(request.page, *turns).empty()) {
+    request.keep = std::min(request.keep, protocol::Keep::tracked);
+  }
+}
+
 }  // namespace
 
 void answer(const Exchange& exchange, protocol::Fetch& fetch) {
@@ -52,16 +68,7 @@ void answer(const Exchange& exchange, protocol::Fetch& fetch) {
     }
     if ((fetch.for_update || core.contested.has_any(request.page)) &&
         exchange.may_write(request.page)) {
-      ObjectSet writes = to_lock_for_writing(exchange, *transaction, request, fetch.for_update);
-      // An X lock that could never be used must not overrule a claim's holder.
-      if (!writes.empty() && !core.claims.obstacle(session.id, request.page, writes)) {
-        wish.write = &sets.emplace_front(std::move(writes));
-      }
-      // The next in the queue would spend a round trip of its turn on the callback.
-      const ObjectSet* turns = transaction->reserved ? wish.read : wish.write;
-      if (turns != nullptr && !core.contested.among(request.page, *turns).empty()) {
-        request.keep = std::min(request.keep, protocol::Keep::tracked);
-      }
+      add_writes(exchange, *transaction, request, fetch.for_update, wish, sets);
     }
   }
   if (core.transactions.lock_at_once(*transaction, wishes, now))
