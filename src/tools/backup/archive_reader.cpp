@@ -415,8 +415,7 @@ void ArchiveReader::walk(std::span<const CommitNumber> files, CommitId& reached,
     } catch (const Damage& damage) {
       if (is_torn(files.subspan(i), reader, reached.number, damage)) continue;
       if (rest_is_elsewhere()) continue;
-      if (i + 1 < files.size())
-        report_gap_after_unread(files.subspan(i, 2), reached.number, damage);
+      report_gap_after_unread(files.subspan(i), reached.number, damage);
       throw;
     }
   }
@@ -456,15 +455,15 @@ void ArchiveReader::report_gap(std::span<const CommitNumber> files, CommitNumber
 
 // Nobody knows how far a file was forced that was passed unread, so its damage may be a torn write
 // that every copy has.
-void ArchiveReader::report_gap_after_unread(std::span<const CommitNumber> pair,
+void ArchiveReader::report_gap_after_unread(std::span<const CommitNumber> files,
                                             CommitNumber reached, const Damage& damage) const {
-  const auto next = header(pair[1]);
+  const auto next = files.size() > 1 ? header(files[1]) : std::nullopt;
   if (!next || !next->previous || next->previous->was_read() || next->after.number <= reached)
     return;
   throw Corrupt(
       fmt::format("the archive lacks commits {} to {}, before {}. Use a later backup, unless they "
                   "are lost only because {}",
-                  reached + 1, next->after.number, path_of(pair[1]), damage.what()));
+                  reached + 1, next->after.number, path_of(files[1]), damage.what()));
 }
 
 // Whether the file is just beginning, or a crash came before it had its header.

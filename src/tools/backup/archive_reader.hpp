@@ -94,7 +94,7 @@ class ArchiveReader {
                                       CommitNumber reached) const;
   [[nodiscard]] bool one_stands_alone(std::span<const CommitNumber> files,
                                       CommitNumber reached) const;
-  void report_gap_after_unread(std::span<const CommitNumber> pair, CommitNumber reached,
+  void report_gap_after_unread(std::span<const CommitNumber> files, CommitNumber reached,
                                const Damage& damage) const;
   [[noreturn]] void report_gap(std::span<const CommitNumber> files, CommitNumber after,
                                CommitNumber through) const;

@@ -19,7 +19,7 @@ MemberStore::MemberStore(Scheduler& scheduler, MemberProcess& owner, ServerOptio
                          AsMember how, OnExit on_exit)
     : ServerProcess(scheduler, owner.machine(), std::move(options), std::move(on_exit)),
       owner_(owner),
-      how_(std::move(how)) {}
+      how_(how) {}
 
 void MemberStore::recover(Disk& disk) {
   std::exception_ptr error;
