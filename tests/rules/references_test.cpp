@@ -3,7 +3,6 @@
 
 #include "base/probe.hpp"
 #include "rules/traffic_stage.hpp"
-#include "serving/gather.hpp"
 
 namespace strake::sim {
 namespace {
@@ -97,51 +96,6 @@ class References : public TrafficStage {
 TEST_F(References, T15AChainIsFollowedUnaided) {
   const auto ids = chain(60);
   EXPECT_LE(cost_of_walk(ids[0], 60).round_trips, 3);
-}
-
-// The server's own hints, which only warm its processor's cache.
-class ChainHints : public References {
- protected:
-  // The objects that the server guesses from `first`.
-  std::size_t guessed_from(ObjectId first, std::uint32_t bytes = 32 * limits::kib) {
-    const coherence::Gathering gathering{
-        .fetch = {.follow_bytes = bytes,
-                  .pages = {{page_of(first), ObjectSet(serial_of(first)), /*part=*/true}}},
-        .state = server.store().newest()};
-    serving::ImageRoom room{limits::mib};
-    const auto memory = std::make_unique<serving::PartMaker::Memory>();
-    const auto reply = serving::try_gather(server.store(), gathering, page_of(first) + extent_pages,
-                                           room, hints, *memory);
-    std::size_t objects = 0;
-    for (const auto& part : reply.value().followed) objects += part.content.count();
-    return objects;
-  }
-  [[nodiscard]] std::vector<ObjectId> hint_after(ObjectId first) const {
-    const auto links = hints.after(first);
-    return {links.begin(), links.end()};
-  }
-
-  serving::ChainHints hints{limits::mib};
-};
-
-TEST_F(ChainHints, CoverAChainThatHasBeenFollowedAndOutlastAShorterWalk) {
-  const auto ids = chain(60);
-  EXPECT_EQ(guessed_from(ids[0]), 59);
-  EXPECT_LT(guessed_from(ids[0], 10 * node_size), 10);
-  EXPECT_EQ(hint_after(ids[2]), std::vector(ids.begin() + 3, ids.begin() + 34));
-  EXPECT_EQ(hint_after(ids[34]), std::vector(ids.begin() + 35, ids.end()));
-}
-
-TEST_F(ChainHints, NeverChangeWhatIsSentAndAreCorrected) {
-  auto ids = chain(30);
-  EXPECT_EQ(guessed_from(ids[0]), 29);
-  link({ids[9]}, [&](std::size_t /*place*/) { return std::vector{ids[20]}; });
-  ids.erase(ids.begin() + 10, ids.begin() + 20);
-  EXPECT_EQ(guessed_from(ids[0]), 19);
-  EXPECT_EQ(hint_after(ids[2]), std::vector(ids.begin() + 3, ids.end()));
-
-  hints.note(ids[2], std::vector{ObjectId{~0ULL}, object_id(page_of(q) + 100, 7), p});
-  EXPECT_EQ(guessed_from(ids[0]), 19);
 }
 
 TEST_F(References, T15WideLevelsAreFollowedUnaided) {

@@ -88,8 +88,7 @@ core::Settings core_settings(const Keys& keys, const Lineage& lineage,
        .lineage = lineage,
        .session_pool = pool_bytes(options),
        .tracked_runs = std::min(core::Settings().tracked_runs, pool_bytes(options) / 64),
-       .waiting_image_bytes = options.memory_bytes / 16,
-       .chain_hint_bytes = options.memory_bytes / 1024},
+       .waiting_image_bytes = options.memory_bytes / 16},
       options.memory_bytes);
 }
 

@@ -21,8 +21,8 @@ class Extras {
 
   [[nodiscard]] const protocol::Fetch& fetch() const { return fetch_; }
   [[nodiscard]] const protocol::Pages& reply() const { return reply_; }
-  [[nodiscard]] const PageSource& source() const { return source_; }
 
+  void warm(std::span<const ObjectId> ids) const { source_.warm(ids); }
   // Reads together those that are on disk, so that image() need not read them one by one.
   void load(std::span<const PageId> pages);
   // Nothing if the page is not to be had, or so many have been read that the reply must go.

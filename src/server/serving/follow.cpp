@@ -48,14 +48,8 @@ void take_chunks(Extras& extras, std::span<const PageId> pages, Each each) {
 // Goes breadth first, and meets each object once. So each level is a stretch of `reached_`.
 class Follower {
  public:
-  Follower(Extras& extras, ChainHints* hints, std::size_t budget)
-      : extras_(extras),
-        warmer_(extras.source(), hints),
-        page_limit_(extras.reply().page_limit),
-        budget_(budget) {}
-  Follower(const Follower&) = delete;
-  Follower& operator=(const Follower&) = delete;
-  ~Follower() { warmer_.leave_hint(reached_.ids()); }
+  Follower(Extras& extras, std::size_t budget)
+      : extras_(extras), page_limit_(extras.reply().page_limit), budget_(budget) {}
 
   // The client has these objects, but not what they refer to. This comes before all else.
   void start_from(std::span<const protocol::PageRequest> requests) {
@@ -78,7 +72,7 @@ class Follower {
   bool take_whole_level() {
     const std::span<const ObjectId> level = begin_level();
     if (level.empty() || !could_fit(level.size())) return false;
-    warmer_.warm(reached_.ids(), level);
+    extras_.warm(level);
     for (const ObjectId id : level) {
       const auto image = extras_.image(page_of(id));
       const auto object = image ? image->find(serial_of(id)) : std::nullopt;
@@ -92,7 +86,6 @@ class Follower {
   bool take_level(bool descend) {
     std::span<const ObjectId> rest = begin_level();
     rest = rest.first(std::min(rest.size(), most_in_a_level()));
-    if (!rest.empty()) warmer_.warm(reached_.ids(), rest);
     bool all = true;
     while (all && !rest.empty()) {
       const auto some = rest.first(std::min(rest.size(), loaded_together));
@@ -138,6 +131,7 @@ class Follower {
     SmallVector<PageId, loaded_together> pages;
     std::ranges::transform(ids, std::back_inserter(pages), page_of);
     extras_.load({pages.data(), pages.size()});
+    extras_.warm(ids);
   }
 
   void add_references(Bytes bytes) {
@@ -175,7 +169,6 @@ class Follower {
   }
 
   Extras& extras_;
-  LevelWarmer warmer_;
   const PageId page_limit_;
   std::size_t budget_;
   Numbering<ObjectId, usual_objects> reached_;
@@ -186,8 +179,8 @@ class Follower {
 
 }  // namespace
 
-void guess(Extras& extras, ChainHints* hints) {
-  Follower follower(extras, hints, extras.fetch().follow_bytes);
+void guess(Extras& extras) {
+  Follower follower(extras, extras.fetch().follow_bytes);
   follower.start_from(extras.fetch().pages);
   for (const ObjectId id : extras.fetch().siblings) follower.add_to_next(id);
   if (!extras.fetch().siblings.empty()) {
@@ -197,8 +190,8 @@ void guess(Extras& extras, ChainHints* hints) {
   while (follower.take_whole_level()) probe<"references followed">();
 }
 
-bool follow_leads(Extras& extras, ChainHints* hints) {
-  Follower follower(extras, hints, extras.fetch().reach_bytes);
+bool follow_leads(Extras& extras) {
+  Follower follower(extras, extras.fetch().reach_bytes);
   std::span<const protocol::Lead> leads = extras.fetch().leads;
   for (std::uint32_t depth = 0; follower.has_next() || !leads.empty(); --depth) {
     if (!follower.has_next()) depth = leads.front().depth;

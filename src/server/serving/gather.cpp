@@ -185,12 +185,12 @@ bool reaches_further(const protocol::Fetch& fetch, const protocol::Pages& pages)
 }
 
 // Says whether it could, without waiting for the disk unless it may.
-bool add_extras(PageSource& source, PartMaker& parts, ChainHints* hints,
-                const protocol::Fetch& fetch, bool may_guess, protocol::Pages& pages) {
+bool add_extras(PageSource& source, PartMaker& parts, const protocol::Fetch& fetch, bool may_guess,
+                protocol::Pages& pages) {
   if (reaches_further(fetch, pages)) {
     Extras extras(source, fetch, pages, Extras::OnDisk::needed);
     if (fetch.chunks) add_chunks(extras);
-    pages.cut_short = !follow_leads(extras, hints);
+    pages.cut_short = !follow_leads(extras);
     if (!fetch.seeks.empty()) seek(extras);
     if (extras.gave_up()) return false;
     pages.reached = extras.replies(parts);
@@ -199,7 +199,7 @@ bool add_extras(PageSource& source, PartMaker& parts, ChainHints* hints,
     // A client that names siblings would otherwise wait for the disk once for each of them.
     Extras guesses(source, fetch, pages,
                    fetch.siblings.empty() ? Extras::OnDisk::skipped : Extras::OnDisk::needed);
-    guess(guesses, hints);
+    guess(guesses);
     if (guesses.gave_up()) return false;
     pages.followed = guesses.replies(parts);
   }
@@ -209,7 +209,7 @@ bool add_extras(PageSource& source, PartMaker& parts, ChainHints* hints,
 // Each step is taken for every page before the next, so that their memory misses overlap.
 std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& gathering,
                                       PageId page_limit, ImageRoom& room, DiskAccess* disk,
-                                      ChainHints* hints, PartMaker& parts) {
+                                      PartMaker& parts) {
   const protocol::Fetch& fetch = gathering.fetch;
   PageSource source(store, gathering.rights.get(), gathering.state, fetch.bulk, disk, &room);
   protocol::Pages pages{.page_limit = page_limit};
@@ -218,8 +218,7 @@ std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& 
   list_outdated(source, gathering, /*upkeep=*/true, pages.upkeep, items);
   if (!find_images(source, parts, fetch.bulk, items)) return std::nullopt;
   const bool all_fitted = fill(parts, items);
-  if (!add_extras(source, parts, hints, fetch, /*may_guess=*/all_fitted, pages))
-    return std::nullopt;
+  if (!add_extras(source, parts, fetch, /*may_guess=*/all_fitted, pages)) return std::nullopt;
   if (fetch.descent && !fetch.aims_at_leaf()) pages.excerpt = excerpt_for(source, *fetch.descent);
   source.require_unexpired();
   return pages;
@@ -230,14 +229,14 @@ std::optional<protocol::Pages> gather(Store& store, const coherence::Gathering& 
 protocol::Pages gather(Store& store, const coherence::Gathering& gathering, PageId page_limit,
                        ImageRoom& room, DiskAccess& disk) {
   PartMaker parts;
-  return *gather(store, gathering, page_limit, room, &disk, nullptr, parts);
+  return *gather(store, gathering, page_limit, room, &disk, parts);
 }
 
 std::optional<protocol::Pages> try_gather(Store& store, const coherence::Gathering& gathering,
-                                          PageId page_limit, ImageRoom& room, ChainHints& hints,
+                                          PageId page_limit, ImageRoom& room,
                                           PartMaker::Memory& memory) {
   PartMaker parts(memory);
-  return gather(store, gathering, page_limit, room, nullptr, &hints, parts);
+  return gather(store, gathering, page_limit, room, nullptr, parts);
 }
 
 }  // namespace strake::serving

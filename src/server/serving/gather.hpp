@@ -2,7 +2,6 @@
 #include <optional>
 
 #include "coherence/pending_reply.hpp"
-#include "serving/chain_hints.hpp"
 #include "serving/disk_access.hpp"
 #include "serving/part_maker.hpp"
 
@@ -17,7 +16,6 @@ namespace strake::serving {
 [[nodiscard]] std::optional<protocol::Pages> try_gather(Store& store,
                                                         const coherence::Gathering& gathering,
                                                         PageId page_limit, ImageRoom& room,
-                                                        ChainHints& hints,
                                                         PartMaker::Memory& memory);
 
 }  // namespace strake::serving

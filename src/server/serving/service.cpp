@@ -34,10 +34,8 @@ class Service::State {
         core_(settings, store, visible_, copies_, host.now()),
         gate_(core_, host, host_services),
         images_{settings.waiting_image_bytes},
-        chains_(settings.chain_hint_bytes),
-        dependencies_{
-            store,   host,     host_services, copies_, core_.traffic(), core_.page_limit(),
-            images_, packing_, chains_} {
+        dependencies_{store,   host,    host_services, copies_, core_.traffic(), core_.page_limit(),
+                      images_, packing_} {
     if (!settings.on_standby) return;
     confirmations_.emplace(
         visible_commit(), [&host] { host.ask_primary(); },
@@ -96,7 +94,6 @@ class Service::State {
   CoreGate gate_;
   ImageRoom images_;
   PackingBudget packing_;
-  ChainHints chains_;
   alignas(64) const Dependencies dependencies_;
   std::optional<Confirmations> confirmations_;
 };

@@ -155,7 +155,7 @@ bool Session::try_finish(const PendingReply& pending_reply, Time began) {
   PartMaker::Memory memory;  // NOLINT(*-member-init): only what is written is read.
   auto reply = or_failure([&]() -> std::optional<protocol::Reply> {
     return try_gather(dependencies_.store, gathering, dependencies_.page_limit,
-                      dependencies_.images, dependencies_.chains, memory);
+                      dependencies_.images, memory);
   });
   if (!reply) return false;
   core::Traffic& traffic = dependencies_.traffic;

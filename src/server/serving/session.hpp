@@ -1,6 +1,5 @@
 #pragma once
 #include "core/sessions/session.hpp"
-#include "serving/chain_hints.hpp"
 #include "serving/disk_access.hpp"
 #include "serving/packing_limits.hpp"
 #include "serving/service.hpp"
@@ -21,7 +20,6 @@ struct Dependencies {
   const std::atomic<PageId>& page_limit;
   ImageRoom& images;
   PackingBudget& packing;
-  ChainHints& chains;
 };
 
 // Turns what is in one client's mailbox into messages, on whichever thread has a reason to.

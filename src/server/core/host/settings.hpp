@@ -90,7 +90,6 @@ struct Settings {
   std::size_t contested_objects = 1024;
   // Replies that keep this much in all take no further pages, past a MiB each.
   std::size_t waiting_image_bytes = 256 * limits::mib;
-  std::size_t chain_hint_bytes = 64 * limits::kib;
   std::size_t waiting_redo_bytes = 512 * limits::mib;
   // Past this much of that, large commits take turns to arrive.
   std::size_t large_commit_room = 256 * limits::mib;
