@@ -25,7 +25,7 @@ Every decision was made for the page, and the page was in constant use. So its c
 ## The decision
 
 **An object that changes twice with no read between is shed.** A change clears its mark of having been read. The copy is then narrowed again, by the eviction and confirmation that there already were.
-The server, the protocol and the rules did not change, and there is no new constant.
+The server, the protocol and the rules did not change, and there is no new constant. A recall that sheds is not charged to the account, if the copy had paid for it.
 
 Three ways in were narrowed too. The rows are from the simulator, with 24 clients for ten minutes. Each leaves out one change, and gives the last minute, for each transaction.
 
@@ -54,6 +54,8 @@ With real processes, over the ten minutes: 1.57 round trips became 0.49, and 5.4
 | Clearing marks at the recall | The notice of the same change then seemed stray, and `yard` narrowed its own pages: 0.012 more messages |
 | Charging the account for a recall that sheds | 15% of clients in debt after 15 minutes. Debt doubles the exchanges, and hardly lowers these callbacks |
 | No guesses into retained copies; no retaining on a fetch of new objects | Each under 0.002 callbacks |
+| In debt, shedding on notices only after a recall has shed | `roam` pays a third as much. But with debt forced, `share` had 3.5 notices and 2.3 KB of redo after ten minutes, and rising, against 0.8 and 0.4 |
+| In debt, taking an object in at its second want, or once it has changed, or outside settled work | Together they halve `roam`'s price, and `share` in debt swells again |
 | The server forgets what a notice outdates | On paper. It changes what a cached read relies on, and the refreshes would have put the objects back |
 
 ## Two more that turned up
@@ -70,5 +72,61 @@ A new object beside settled work is fetched three times before it is cached, whe
 | `yard` | 0.429 | 0.428 |
 | `spatial` | 1.199 | 1.202 |
 | `tangle` | 1.151 | 1.156 |
+| `roam`, with 40 clients | 1.58 | **1.60** |
+
+**`roam` pays 1.1% more messages,** and `tangle` 2% after half an hour. Their crews come back to objects that were shed or kept out. The variants that spared them are in the table above, and each let the drift back in.
 
 `Counts.OfShareAfterFiveMinutes` took 1.25 round trips before, and takes 0.33.
+
+## At full size
+
+One run of 31f03026 for ten minutes at peak, which also has that hour's changes to the store and the heap. No answer was wrong.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Server µs a transaction | 100 | 125 | 117 | 112 | 119 | 119 | 118 | 123 | 118 | 114 |
+| Messages to the server | 0.77 | 0.86 | 0.86 | 0.82 | 0.80 | 0.81 | 0.80 | 0.79 | 0.83 | 0.84 |
+| The median second's edit p99, ms | 6.7 | 60 | 16 | 12 | 11 | 11 | 11 | 15 | 9.2 | 7.1 |
+
+The drift is gone, **but the run was not carried:** edit p99 was 235 ms, with a collapse from second 65 to 78. The log's phase led, at a p99 of 103 ms. The host withheld over one CPU in 38 of the seconds, so the cause is not known.
+
+## The price of a callback
+
+That run took 0.75 round trips, where 248 clients took 0.49. One difference is that eight times as many editors correct the catalogue, and each correction calls back about half of all clients.
+We gave 24 simulated clients that rate of corrections. They came to 0.025 charged callbacks for 0.65 spared exchanges. A callback was priced at 16 exchanges, so chance put clients in debt, and debt gives up the home pages too.
+
+| A callback costs as much as | Messages | Callbacks | In debt |
+|---|---|---|---|
+| 16 exchanges | 0.62 | 0.025 | 11% |
+| **8** | 0.55 | 0.027 | 0 |
+| 4, in the second half minute only | 0.53, as for 8 | 0.025 | 0 |
+
+A connection that is never spared an exchange is not affected: `spatial`'s counts were identical. The price is that a client goes on retaining at twice the callbacks, and writers wait for those.
+**Whether this closes the gap at full size was not measured,** and the simulator shows only 0.07 of the 0.26. Clients that the server distrusts for a slow answer are another suspect.
+
+## The other profiles
+
+Simulated, with 20 to 40 clients at the peak's rate each, after the change. None has a drift like `share`'s. The simulator shows counts, and not what a larger page file or heap costs the server.
+
+| Messages a transaction | Minutes | Second tenth | Last |
+|---|---|---|---|
+| `yard` | 40 | 0.40 | 0.41 |
+| `spatial` | 40 | 1.20 | 1.20 |
+| `keys` | 40 | 1.42 | 1.44 |
+| `tangle` | 40 | 1.16 | 1.20 (1.17 before) |
+| `roam` | 20 | 1.60 | 1.59 |
+
+`roam`'s parts grew from 17.2 to 18.8 KB, and as much before the change. That was not traced.
+
+## What stands in the way
+
+| Messages of `share`, with 248 clients | |
+|---|---|
+| First fetches: the hot page, and cold reads | 0.23 |
+| Later fetches: 2.6% of transactions are cold, and take five more steps whose ids no server can guess | 0.14 |
+| Commits | 0.12 |
+| Pings that renew the read lease | 0.03 |
+| Answers to callbacks. With no mistakes they would be about 0.005 | 0.012 |
+
+One edit in a hundred is cold, so edit p99 is about the time of its seven or more exchanges.
+The server's profile is flat: the kernel has 41%, and no function of ours has 2%. The copy table takes about 6%, mostly in memory misses on the way to a page's ranges, and was left as it is.

@@ -75,6 +75,24 @@ TEST_F(CacheUpkeep, GivesUpAllThatItRetainsAfterManyCallbacks) {
   EXPECT_THAT(take_requests(), testing::IsEmpty());
 }
 
+TEST_F(CacheUpkeep, GoesOnRetainingWhileTenExchangesAreSparedForEachCallback) {
+  for (int callbacks = 1; callbacks <= 100; ++callbacks) {
+    for (int i = 0; i < 10; ++i) cache_policy.account().on_transaction(true);
+    cache_policy.on_callback();
+    ASSERT_FALSE(cache_policy.take_wish_to_release_all()) << callbacks;
+  }
+}
+
+TEST_F(CacheUpkeep, ExcusesARecallThatShedsOnlyIfTheCopyHasPaidForIt) {
+  copy.narrow = true;
+  use(1);
+  EXPECT_FALSE(cache_policy.on_recall({page, ObjectSet(1)}, now));
+  EXPECT_FALSE(copy.usage.to_retain);
+  use(4);
+  EXPECT_TRUE(cache_policy.on_recall({page, ObjectSet(2)}, now));
+  EXPECT_TRUE(copy.usage.to_retain);
+}
+
 TEST_F(CacheUpkeep, RetainsNothingAmidChangesUntilTheyStop) {
   use(8);
   change(1);

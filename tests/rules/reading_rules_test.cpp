@@ -74,7 +74,7 @@ TEST_F(N8, AClientThatHasGivenUpAllItRetainedIsToldOfChangesAndNotCalledBack) {
   a.retain(ids);
   const std::uint64_t before = counter("callbacks");
   for (const ObjectId id : ids) b.write({id}, "1");
-  EXPECT_EQ(counter("callbacks"), before + 5);
+  EXPECT_EQ(counter("callbacks"), before + 6);
   for (const ObjectId id : ids | std::views::reverse) EXPECT_EQ(a.read(id), "1");
 }
 

@@ -306,6 +306,18 @@ bool CachePolicy::note_strays(const protocol::Change& change, Copy& copy, Time n
   return copy.usage.to_narrow;
 }
 
+bool CachePolicy::narrows_for(const protocol::Change& change, bool hit, Copy& copy, Time now) {
+  // A recall has judged its own change. Where redo pays, an unread change costs less than a miss.
+  const bool is_judged = !copy.usage.recalled && !wants_redo_of(change.page);
+  if ((is_judged || !hit) && sheds(change.page, change.objects, copy, now)) {
+    copy.usage.recalled = false;
+    return true;
+  }
+  if (note_strays(change, copy, now)) return true;
+  if (copy.usage.recalled || (is_judged && copy.narrow)) forget_reads(change.objects, copy);
+  return false;
+}
+
 bool CachePolicy::is_cured_by_narrowing(const protocol::PageObjects& recall, const Copy& copy,
                                         Time now) const {
   if (copy.narrow || !(copy.usage.to_narrow || may_narrow(copy, now))) return false;
@@ -319,8 +331,11 @@ bool CachePolicy::on_recall(const protocol::PageObjects& recall, Time now) {
   const PageId page = recall.page;
   Copy* copy = cache_.find(page);
   if (copy != nullptr && sheds(page, recall.objects, *copy, now)) {
-    copy->usage.to_retain = !account_.in_debt();
-    return true;
+    // One that keeps being taken in and shed again must not be retained for free.
+    note_recall(copy->usage);
+    const bool has_paid = copy->usage.early_recalls == 0;
+    copy->usage.to_retain = has_paid && !account_.in_debt();
+    return has_paid;
   }
   if (copy != nullptr && is_cured_by_narrowing(recall, *copy, now)) {
     neighbourhoods_.take_for_interleaved(page, now);
@@ -345,11 +360,7 @@ bool CachePolicy::on_recall(const protocol::PageObjects& recall, Time now) {
 void CachePolicy::on_change(const protocol::Change& change, Copy& copy, Time now) {
   cache_.newcomers().on_notice(copy.usage);
   const bool hit = copy.known.overlap(change.objects).has_value();
-  // A recall has judged its own change. Where redo pays, an unread change costs less than a miss.
-  const bool is_judged = !copy.usage.recalled && !wants_redo_of(change.page);
-  if ((is_judged || !hit) && sheds(change.page, change.objects, copy, now)) return;
-  if (note_strays(change, copy, now)) return;
-  if (copy.usage.recalled || (is_judged && copy.narrow)) forget_reads(change.objects, copy);
+  if (narrows_for(change, hit, copy, now)) return;
   neighbourhoods_.on_change(change, now);
   Usage& usage = copy.usage;
   const unsigned quiet_uses = std::exchange(usage.quiet_uses, 0);

@@ -78,7 +78,9 @@ class CachePolicy {
   // A narrow copy gives up changed objects that have not been read since they last changed. Says
   // whether it has.
   bool sheds(PageId page, const ObjectSet& changed, Copy& copy, Time now);
-  // Says whether the copy is to be narrowed, so that the notice says nothing more about it.
+  // These say whether the copy is to be narrowed, so that the notice says nothing more about it. A
+  // `hit` names what it knows.
+  bool narrows_for(const protocol::Change& change, bool hit, Copy& copy, Time now);
   bool note_strays(const protocol::Change& change, Copy& copy, Time now);
   void untrack(PageId page, Copy& copy, CommitNumber horizon);
   void add_confirmations(protocol::Fetch& fetch, Time now);

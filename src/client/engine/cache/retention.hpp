@@ -36,8 +36,10 @@ class RetentionAccount {
  private:
   static constexpr unsigned doubling = 256;  // Of `caution_`, which each transaction lowers by 1.
   static constexpr int spared_to_settle = 8;
-  static constexpr int for_an_exchange = 32;
-  static constexpr int for_a_callback = 16 * for_an_exchange;
+  static constexpr int for_a_callback = 512;
+  // Corrections to a catalogue alone can call a client back once for 25 exchanges that it is
+  // spared.
+  static constexpr int for_an_exchange = for_a_callback / 8;
   static constexpr int most = 8 * for_a_callback;
 
   int balance_ = most / 2;
