@@ -13,7 +13,7 @@ class LetGoClaim : public Stage, public testing::WithParamInterface<bool> {
     b.write({p}, "B");
   }
 
-  void let_go(Claim& claim) { GetParam() ? claim.release() : void(claim = {}); }
+  static void let_go(Claim& claim) { GetParam() ? claim.release() : void(claim = {}); }
   void expect_refused(ObjectId id) {
     const std::string before = truth(id);
     EXPECT_THROW(a.write({id}, "draft"), ClaimLost);

@@ -50,6 +50,10 @@ bool Worker::is_unchanged(const std::string& draft, const std::string& found) {
          !grapevine_.restored.contains(draft);
 }
 
+void Worker::judge_refusal(ObjectId object, bool unexplained, bool inherits) {
+  if (unexplained && !inherits) complain_of_claim(object, "was wrongly told of its loss");
+}
+
 void Worker::work_under_claim(Layout::Fixture fixture) {
   // Another edit by this process could rightly end the protection that this one is checked for.
   const auto turn = grapevine_.edits.take({world_.process, fixture.id});
@@ -112,7 +116,7 @@ void Worker::work_under_claim(Layout::Fixture fixture) {
     });
   } catch (const ClaimLost& error) {
     const bool mistaken = drafted_under_claim && is_unchanged(draft, replaced) && is_certain(error);
-    if ((never_lost() || mistaken) && !inherits) complain("was wrongly told of its loss");
+    judge_refusal(fixture.id, never_lost() || mistaken, inherits);
     throw;
   }
   if (!widened && is_anothers_edit(replaced)) complain("its save overwrote another's edit");
