@@ -43,5 +43,14 @@ A program that ignores `ClaimLost`, reads the object and saves its old draft aga
 ## Tests that changed
 
 Twelve tests asserted that a blind write passes after the letting go, or began their next round with one. They now read first. Four called `release()` on the thread that then mends the link, and now call it on another.
-The seeds' checker explained a refusal by changes since the process's last claim. It now goes back to the last claim before the process last wrote the object. The workload's own complaint is waived if an earlier claim on the object may have been lost.
-The edits that must succeed once the faults have stopped may be refused once, which the checker must explain, and must then pass.
+
+An independent reading by a model judged the first changes to the seeds too loose. They now stand so:
+
+| Check | Before | Now |
+|---|---|---|
+| A save is refused though its claim was never lost, or its object never changed | A breach | If an earlier claim on the object may have been lost, the save is tried again. A second such refusal is a breach |
+| An edit is refused once the faults have stopped | A breach | Once, and only for an object on which its process may have lost a claim |
+| The checker explains each refusal | By a change since the process's last claim | By a change since its last claim before it last wrote the object |
+
+**The last is looser than the rule.** The history does not record when a claim was let go, so a change after that can explain a refusal that it should not. And no seed saves an old draft after letting go, since a new draw would change every seed.
+Only `LetGoClaim.*` checks those two things.

@@ -10,4 +10,6 @@
 
 **Test.** `LargeUpdate.ARevertTakesNoLockToCompareALargeObject`, which failed without the fix.
 
+**A flaw in the fix.** An update that had lost its lock could see an object that the view lacked, and threw `NotFound` where it should be rerun. Seeds 797 and 301100537 found it, and such an object now counts as different. No script covers that.
+
 **Cost.** None.

@@ -298,6 +298,17 @@ TEST_F(Checker, CatchesAClaimLostThatNoEditExplains) {
   EXPECT_THAT(found(), ElementsAre(Anomaly::false_loss));
 }
 
+TEST_F(Checker, LetsAnEarlierClaimExplainAClaimLostOnlyUntilItsProcessWritesAgain) {
+  const ObjectId part{x.index};
+  history.insert(history.end(), {Holding{0, 2, part, 2s, 3s, 3s}, Holding{0, 2, part, 6s, 7s, 7s},
+                                 Refusal{0, 2, part, 12s, 13s}});
+  commit(2, 4, 5, {write(x, 2)});
+  EXPECT_THAT(found(), IsEmpty());
+  commit(3, 8, 9, {write(x, 3)});
+  std::get<Attempt>(history.end()[-2]).process = 2;
+  EXPECT_THAT(found(), ElementsAre(Anomaly::false_loss));
+}
+
 TEST_F(Checker, CatchesAnUnsureClaimLostThatNoEditOfThePageExplains) {
   const ObjectId part{x.index};
   history.insert(history.end(),

@@ -50,8 +50,21 @@ bool Worker::is_unchanged(const std::string& draft, const std::string& found) {
          !grapevine_.restored.contains(draft);
 }
 
-void Worker::judge_refusal(ObjectId object, bool unexplained, bool inherits) {
-  if (unexplained && !inherits) complain_of_claim(object, "was wrongly told of its loss");
+void Worker::save_edit(ObjectId object, const Body& save,
+                       const std::function<bool(const ClaimLost&)>& is_wrong, bool inherits) {
+  for (;; inherits = false) {
+    const Duration begin = world_.now();
+    try {
+      return update(save);
+    } catch (const ClaimLost& error) {
+      if (!is_wrong(error)) throw;
+      if (!inherits) {
+        complain_of_claim(object, "was wrongly told of its loss");
+        throw;
+      }
+      note_refusal(error, begin);
+    }
+  }
 }
 
 void Worker::work_under_claim(Layout::Fixture fixture) {
@@ -107,18 +120,17 @@ void Worker::work_under_claim(Layout::Fixture fixture) {
     return claim.held() && database_.counters().sessions == session;
   };
   std::string replaced;
-  try {
-    update([&](Recording& txn) {
-      replaced = read(txn);
-      txn.write(fixture.id, steps_.fresh_bytes(fixture.file));
-      world_.record(Save{world_.machine, world_.process, fixture.id, value_of(bytes_of(draft)),
-                         holding.asked, also_claimed, offered_.value()});
-    });
-  } catch (const ClaimLost& error) {
+  const auto save = [&](Recording& txn) {
+    replaced = read(txn);
+    txn.write(fixture.id, steps_.fresh_bytes(fixture.file));
+    world_.record(Save{world_.machine, world_.process, fixture.id, value_of(bytes_of(draft)),
+                       holding.asked, also_claimed, offered_.value()});
+  };
+  const auto is_wrong = [&](const ClaimLost& error) {
     const bool mistaken = drafted_under_claim && is_unchanged(draft, replaced) && is_certain(error);
-    judge_refusal(fixture.id, never_lost() || mistaken, inherits);
-    throw;
-  }
+    return never_lost() || mistaken;
+  };
+  save_edit(fixture.id, save, is_wrong, inherits);
   if (!widened && is_anothers_edit(replaced)) complain("its save overwrote another's edit");
   if (!lost) grapevine_.claims.note_saved({world_.process, fixture.id}, session);
 }

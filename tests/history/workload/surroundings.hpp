@@ -105,6 +105,11 @@ class PastClaims {
     const std::scoped_lock lock(mutex_);
     return std::exchange(sessions_.try_emplace(subject, session).first->second, {}) != session;
   }
+  [[nodiscard]] bool may_refuse(const Subject& subject, std::uint64_t session) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = sessions_.find(subject);
+    return found != sessions_.end() && found->second != session;
+  }
   // The edit has saved, and is not known to have lost its claim.
   void note_saved(const Subject& subject, std::uint64_t session) {
     const std::scoped_lock lock(mutex_);

@@ -64,6 +64,8 @@ void Worker::edit() {
   try {
     update([&](Recording& txn) { steps_.rewrite(txn, fixture = steps_.any_fixture()); });
   } catch (const ClaimLost& error) {  // A claim that it has let go of may refuse it once.
+    const std::uint64_t session = database_.counters().sessions;
+    if (!grapevine_.claims.may_refuse({world_.process, error.object()}, session)) throw;
     note_refusal(error, begin);
     update([&](Recording& txn) {
       std::ignore = txn.find(fixture.id);

@@ -56,8 +56,9 @@ class Worker {
   void work_under_claim(Layout::Fixture fixture);
   Claim take_claim(std::span<const ObjectId> objects);
   void complain_of_claim(ObjectId object, std::string_view what);
-  // An edit that `inherits` may be refused for an earlier one's claim.
-  void judge_refusal(ObjectId object, bool unexplained, bool inherits);
+  // An edit that `inherits` may be refused for an earlier one's claim, but only once.
+  void save_edit(ObjectId object, const Body& save,
+                 const std::function<bool(const ClaimLost&)>& is_wrong, bool inherits);
   bool confirm(const Claim& claim, Holding& holding, bool& lost);
   std::shared_ptr<void> turn_to_widen(ObjectId further);
   bool widen(ObjectId object, ObjectId further, Claim& first, Claim& wider);
