@@ -17,4 +17,5 @@ Their tests are `AnOlderOneThatARestoreBringsBackDoesNotStandForOneThatItUndoes`
 
 **What cannot be fixed.** With no archive of that time, as after a restore of a backup alone, `adopt` or `force`, nothing that survives has the check-out.
 The server's state, and every byte that the restarted tool sends, are then the same as if it had never been taken, and in that case the save must pass.
-Only the draft knows the number, and `require_check_out` is how it says so. That is refused after any restore.
+Only the draft knows the number, and `require_check_out` is how it says so. That is refused after any restore. `XA6_restore_undoes_a_check_out_unseen` is the expected failure.
+To read on past damage, or in later histories' archives, is possible, and was not built.
