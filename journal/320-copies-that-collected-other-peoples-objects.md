@@ -89,6 +89,7 @@ One run of 31f03026 for ten minutes at peak, which also has that hour's changes 
 | The median second's edit p99, ms | 6.7 | 60 | 16 | 12 | 11 | 11 | 11 | 15 | 9.2 | 7.1 |
 
 The drift is gone, **but the run was not carried:** edit p99 was 235 ms, with a collapse from second 65 to 78. The log's phase led, at a p99 of 103 ms. The host withheld over one CPU in 38 of the seconds, so the cause is not known.
+A later run of 100 s, with more work on the store, was carried: edit p99 10 ms, 104 µs and 0.71 round trips.
 
 ## The price of a callback
 
@@ -117,6 +118,7 @@ Simulated, with 20 to 40 clients at the peak's rate each, after the change. None
 | `roam` | 20 | 1.60 | 1.59 |
 
 `roam`'s parts grew from 17.2 to 18.8 KB, and as much before the change. That was not traced.
+**None of these ran for long at full size.** There one run of `spatial` had 1.38, 1.60 and 1.58 messages by the half minute. The simulator's few clients do not show that step, and it was not traced either.
 
 ## What stands in the way
 
