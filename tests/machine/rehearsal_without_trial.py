@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 from harness import Server, cli, succeed
-from operating import archived, put, refusal_of, restore, serve_instead
+from operating import archived, await_logged_archive, put, refusal_of, restore, serve_instead
 
 COPY = 22
 
@@ -53,3 +53,19 @@ def test_changed_at_another_address_first():
     succeed(cli("adopt", "spare", "--current"))
     serve_instead(live, "spare", *original[1])
     assert succeed(live.cli("get", "part")) == "rehearsed"
+
+
+def test_but_an_archive_of_its_own_is_no_takeover():
+    old, new = Server(), Server()
+    put(old, "old")
+    succeed(old.cli("backup", "backup"))
+    old.stop()
+    succeed(cli("restore", "backup", "spare"))
+    flags = "--archive", Path("archive").resolve()
+    serve_instead(new, "spare", *flags)
+    await_logged_archive()
+    new.url = succeed(cli("url", "spare"))
+    put(new, "new")
+    for again in flags, ():
+        serve_instead(new, "spare", *again)
+        assert succeed(new.cli("get", "part")) == "new"

@@ -151,7 +151,8 @@ void mark_if_behind(const Folder& folder, const Alarm& alarm) {
 
 void require_no_rehearsal(const Folder& folder, Store& store, const net::Address& address,
                           const std::optional<ArchivePlace>& archive) {
-  const bool takes_archive = archive && !archive->is_new();
+  const bool has_own = store.accounts().value_or(Accounts()).archive.history == store.history();
+  const bool takes_archive = archive && !archive->is_new() && !has_own;
   const auto why = settle_replacement(
       folder, {store.history(), store.newest().commit(), address, takes_archive});
   if (!why) return;
