@@ -21,6 +21,7 @@ class ManyKeys : public TrafficStage {
   template <class MakeKey>
   void load(int count, MakeKey make_key) {
     std::vector<std::string> keys;
+    keys.reserve(count);
     for (int i = 0; i < count; ++i) keys.push_back(make_key(i));
     std::ranges::sort(keys);
     index = cold.db.update([&](Transaction& txn) {
