@@ -16,7 +16,7 @@ The counts below are single runs at a tenth of the peak or less, on 3 million ob
 | By serial number | 16.9, 15.5 | 49, 32 | Likewise, and only eight descents were allowed |
 | All four | 104, 54 | 2,588, 70 | Splits fell behind for good, and it collapsed at a tenth of the peak |
 
-The two sides were not at the same load: a tenth before, and a twentieth after. With four clustered indexes an edit now takes 8 round trips for its 80 calls.
+The two sides were not at the same load: a tenth before, and a twentieth after. With four clustered indexes an edit now takes 8 round trips for its 80 calls, but see the full size.
 Allocation did not show in any count or profile, so it was left alone.
 
 ## Absences from the cache
@@ -67,13 +67,19 @@ A drain needs every key that it moves. Once a leaf is large, somebody always hol
 
 ## At full size
 
-Single runs at peak, on the quiet machine. The second column is a build from halfway, which lacked the last rows above, in a profile whose clients did not yet read their names before the run.
+Single runs at peak, on the quiet machine. The second column is a build from halfway, which lacked the last four rows above, in a profile whose clients did not yet read their names before the run.
 
 | Work done, % | d127e40f | Halfway |
 |---|---|---|
 | `reissue` | 2.9 | 15.8 |
 | With batches | 14.6 | 32.1 |
 | With 40 calls in an edit | | 35.8 |
+
+The final build ran only with four clustered indexes, for 25 s. **That was not carried either:** 46% was done, with 438 µs of the server's CPU, and an edit took 27 round trips and 154 KB, where the small model had shown 8 and 26.
+So the small model flattered. The cause was not traced. The suspects are that the leaves of four indexes and their branches do not fit in 8 MB beside the objects, that eight crews share each block's rising end at this size and one at the small one,
+and that three of the indexes start cold, which puts their accounts in debt. Look there first. The old library did not run this variant, since its server refused the model's newer format.
+
+`tangle` was carried in one run, at 3.2 / 7.7 ms and 126 µs. `spatial` was not run.
 
 ## `keys`
 
