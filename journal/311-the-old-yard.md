@@ -2,7 +2,7 @@
 
 **Question.** Each outage of full size and old age was mended alone. Does a database that has all of that age at once go through a failover, a restart, crowds and upkeep with no failed save?
 
-`bench/scripts/old_yard` builds one. `Cluster.old_yard.every_step` runs it at a two-thousandth, and judges only counts. It has not been shaken.
+`bench/scripts/old_yard` builds one. `Cluster.old_yard.every_step` runs it at a two-thousandth, and judges only counts. It has been shaken only once, which took over five minutes.
 
 ## At a tenth
 
