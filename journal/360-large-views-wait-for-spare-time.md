@@ -28,9 +28,24 @@ d127e40f carried that on a quiet machine, at 12.6 ms. So b21cf121 has the second
 
 ## Figures
 
-FIGURES
+`bench/scripts/yardstick --where --seconds 15 shift`, at full size on a quiet 32-core virtual machine, in three alternating pairs. *Before* has d127e40f's server and library.
+*After* is e9492768 with a change to indexes, so it also has the work on the disk, the heap and the cache. The host withheld 1.5 CPUs in its first run, and at most 0.3 in the others.
 
-On one server CPU of a shared machine, with 200 clients at 0.08 of peak and the harsher profile, one run each: edit p99 went from 1,443 to 34 ms, the median opening from 5.4 to 4.2 s, and the longest from 11.1 to 5.8 s.
+| | Before | After |
+|---|---|---|
+| Edit p99, ms | 377, 235, 319 | 17, 13, 12 |
+| The longest edit | 2,145, 1,246, 1,565 | 53, 39, 36 |
+| View p99 | 285, 143, 231 | 6.0, 3.6, 3.3 |
+| The median opening, s | 5.4, 4.7, 5.4 | **7.8, 6.6, 6.7** |
+| Its p99 | 20, 17, 20 | 9.4, 8.2, 8.1 |
+| Openings that never ended | 376, 0, 60 | 0, 0, 0 |
+| Design checks, thousands of objects a second, of 300 | 6, 7, 6 | 300, 300, 300 |
+| Server µs a transaction, openings included | 191, 182, 189 | 156, 148, 147 |
+
+The median opening is slower, since scans now get their share and edits go first. The last line and the scan's rule were not timed apart at full size. The round trips above are each one's gain by itself.
+The first form starved a connection's scan behind its own small views: see [XA4](bugs/XA4-small-views-starved-a-scan.md).
+
+On one server CPU of a shared machine, with 200 clients at 0.08 of peak, the harsher profile and only these changes, one run each: edit p99 went from 1,443 to 34 ms, the median opening from 5.4 to 4.2 s, and the longest from 11.1 to 5.8 s.
 
 **What it costs elsewhere.** `strake-bench paths`, twice each in turn on that shared machine, in ms:
 
