@@ -39,3 +39,18 @@ def test_of_a_limited_namesake():
     succeed(server.cli("ungrant", "ben", "write", "parts"))
     strake.connect(url).check_in(own)
     assert server.connect().check_outs() == []
+
+
+def test_but_it_may_end_a_broken_one_that_stops_its_saves():
+    server = Server()
+    db = server.connect()
+    [part] = make_objects(db)
+    other = db.update(lambda tx: tx.create(tx.create_file("other"), b""))
+    number = strake.connect(server.account("ben", "read-write")).check_out([part, other])
+    db.break_check_out(number)
+    succeed(cli("user", "revoke", server.folder, "ben"))
+    url = server.account("ben", "limited")
+    succeed(server.cli("grant", "ben", "write", "parts"))
+    ben = strake.connect(url)
+    ben.check_in(number)
+    ben.update(lambda tx: tx.write(part, b"saved"))

@@ -414,7 +414,10 @@ std::optional<Failure> CheckOuts::plan(const Session& session, protocol::CheckIn
   const CheckedOut* found = table_.find(check_in.number);
   if (found == nullptr) return no_such(check_in.number);
   if (is_own(*found, session)) return std::nullopt;
-  if (found->account == session.peer.account) return no_such(check_in.number);
+  if (found->account == session.peer.account) {
+    // A namesake's broken one holds nothing, and stops only this name's saves.
+    return found->broken_by ? std::nullopt : std::optional(no_such(check_in.number));
+  }
   return Failure{Cause::denied,
                  fmt::format("check-out {} is {}'s; ask them to check it in, or an administrator "
                              "to break it",
