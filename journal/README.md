@@ -228,7 +228,19 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 241 [What an administrator ends is kept](241-ended-check-outs-are-kept.md)
 - 250 [What a reader of the trail meets at the end of a history](250-the-end-of-a-history.md)
 - 260 [Mending the owners that 0.5.0 lost](260-mending-lost-owners.md)
-- 270 [270 A single server requires its archive](270-a-single-server-requires-its-archive.md)
-- 271 [271 A cluster forces the archive's end](271-a-cluster-forces-the-archives-end.md)
+- 270 [A single server requires its archive](270-a-single-server-requires-its-archive.md)
+- 271 [A cluster forces the archive's end](271-a-cluster-forces-the-archives-end.md)
 - 280 [Testing 0.5.0 and its fixes](280-testing-the-fixes-of-0-5-0.md)
 - 290 [In overload, only new work waits](290-only-new-work-waits.md)
+- 299 [Where the time goes, before the speed work](299-where-the-time-goes-before-the-speed-work.md)
+- 300 [Format 7](300-format-7.md)
+- 310 [A claim that is let go](310-a-claim-that-is-let-go.md)
+- 311 [The old yard](311-the-old-yard.md)
+- 312 [Outages that remain, and what each would take](312-outages-that-remain.md)
+- 320 [Copies that collected other people's objects](320-copies-that-collected-other-peoples-objects.md)
+- 330 [Commits go first at the disk](330-commits-go-first.md)
+- 331 [Where the disk's bytes go](331-where-the-bytes-go.md)
+- 340 [What binds `roam`'s bursts](340-roams-bursts.md)
+- 341 [Huge pages that last](341-huge-pages-that-last.md)
+- 350 [Edits that replace objects and their keys](350-edits-that-replace-keys.md)
+- 360 [Large views wait for spare time](360-large-views-wait-for-spare-time.md)
