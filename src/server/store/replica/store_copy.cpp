@@ -43,6 +43,8 @@ bool CopySink::has_room_for(std::uint64_t page_bytes) {
 }
 
 void CopySink::clear() {
+  volumes_.clear();
+  last_volume_left_out_.clear();
   for (const char* folder : store_folders) disk_.make_folder(folder);
   if (disk_.open(root_name)) {
     if (!disk_.rename(root_name, unfinished_root)) disk_.remove(root_name);
@@ -67,6 +69,7 @@ bool CopySink::write(const StorePiece& piece) {
       size > excess(piece.file_size, piece.offset)) {
     return false;
   }
+  if (piece.file.starts_with(trail::trail_prefix) && !make_room_in_trail(piece)) return true;
   name_ = piece.file;
   if (!file_) file_ = disk_.open(name_);
   if (!file_) file_ = disk_.create(name_);
@@ -77,6 +80,24 @@ bool CopySink::write(const StorePiece& piece) {
   copy_bytes(piece.bytes.bytes(), aligned.data());
   file_->write(piece.offset, aligned);
   return true;
+}
+
+// A member with a shorter trail is better than none. So the trail takes at most half of the room
+// that the pages leave, and its oldest volumes give way.
+bool CopySink::make_room_in_trail(const StorePiece& piece) {
+  while (piece.file > last_volume_left_out_) {
+    const std::uint64_t growth = excess(piece.file_size, volumes_[piece.file]);
+    std::uint64_t held = 0;
+    for (const auto& [name, size] : volumes_) held += size;
+    if (growth == 0 || held + 2 * growth <= disk_.free_bytes(trail::trail_folder)) {
+      volumes_[piece.file] += growth;
+      return true;
+    }
+    close_file();
+    last_volume_left_out_ = volumes_.extract(volumes_.begin()).key();
+    if (disk_.open(last_volume_left_out_)) disk_.remove(last_volume_left_out_);
+  }
+  return false;
 }
 
 void CopySink::close_file() {

@@ -55,12 +55,16 @@ class CopySink {
   [[nodiscard]] bool write(const StorePiece& piece);
 
  private:
+  // Says whether the piece is to be written.
+  [[nodiscard]] bool make_room_in_trail(const StorePiece& piece);
   void close_file();
   [[nodiscard]] bool finish(Bytes encoded_root);
 
   Disk& disk_;
   std::string name_;
   std::unique_ptr<File> file_;
+  std::map<std::string, std::uint64_t> volumes_;  // Of the trail, oldest first, with their sizes.
+  std::string last_volume_left_out_;
 };
 
 // Throws UnfinishedCopy if the disk has been cleared for a copy, and has not had its last piece.
