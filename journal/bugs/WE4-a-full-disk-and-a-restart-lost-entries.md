@@ -10,7 +10,7 @@
 The hand-over of unsaved entries between a member's stores, and their discarding, are deleted. [Entry 300](../300-format-7.md) has the other ways.
 
 **Tests.** `StoredTrail.StopsNoCommitOnAFullDiskAndCatchesUpAfterwards`, `RefusesCommitsRatherThanLoseEntriesOrFillMemory`, `AnAdoptionOnAFullDiskMovesNoPosition` and `AdoptionsInARowOnAFullDiskLoseNothing` fail without it.
-The seeds no longer excuse a gap after a full disk.
+A single server's seeds no longer excuse a gap after a full disk. A cluster's still do, for [XC1](XC1-a-copy-leaves-out-the-oldest-trail.md).
 
 **Cost.** Format 7. Erases that free nothing use up the reserves. A real server on a full 400 MB disk erased empty objects one at a time, with labels of 200 bytes, and was killed three times.
 It first refused one after 49,445 in one run and 99,613 in another, with 12 MB or more of trail. In the second it then refused one in about 1,000, each of which worked 3 s later, until the run was ended at 111,894. Every entry was listed.

@@ -90,6 +90,7 @@ void ClusterSaboteur::inflict(ClusterFault fault) {
       });
     case ClusterFault::fill_disk:
       scheduler_.trace("{}'s disk fills", node.name);
+      may_have_cut_trail_ = true;  // A copy to it may leave out the oldest entries.
       node.disk().set_capacity(node.disk().used_bytes() + dice_.scale(1, 256 * limits::kib));
       return after(span, [&node] { node.disk().set_capacity(std::uint64_t{1} << 40); });
     case ClusterFault::fail_disk:
