@@ -244,3 +244,5 @@ Labels such as P1 are [promises](../docs/promises.md), S1 and N1 are
 - 341 [Huge pages that last](341-huge-pages-that-last.md)
 - 350 [Edits that replace objects and their keys](350-edits-that-replace-keys.md)
 - 360 [Large views wait for spare time](360-large-views-wait-for-spare-time.md)
+- 368 [The figures of 0.5.0, and its targets](368-the-figures-of-0-5-0.md)
+- 369 [Where the time goes, after the speed work](369-where-the-time-goes-after-the-speed-work.md)

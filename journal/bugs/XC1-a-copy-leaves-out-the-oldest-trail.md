@@ -16,4 +16,4 @@ The cluster's seeds again excuse a gap after a full disk, as they did before WE4
 
 **Test.** None yet. To see it, remove that excuse from `ClusterFault::fill_disk`, and run cluster seeds.
 
-**A lead.** At 9921f7fb, and only there, `strake-sim --cluster 372000612` ends with a damaged page on a member that is forced to serve alone, just after it had mended two others. It was one seed in about 4,000, and was not traced.
+**A lead.** At 9921f7fb, and only there, `strake-sim --cluster 372000612` ends with a damaged page on a member that is forced to serve alone, just after it had mended two others. It was one seed in about 4,000. That member's page file had rotted earlier in the run, and nothing had read the page since. So the audit probably asks too much of a forced member, but the page was not followed.
